@@ -23,7 +23,8 @@ Duration Lease::term() const {
 Call Lease::call(LocalTime now, std::uint64_t epoch, FeedTime time) {
   while (!calls_.empty() && now > calls_.front().second + kLongestTerm) calls_.pop_front();
   review_fence(now);
-  const Call call{epoch, time, is_needed() ? papers_.version() : 0, is_apart(now), term()};
+  const Call call{epoch, time, is_needed() ? papers_.version() : 0,
+                  is_apart(now) || is_meeting(now), term()};
   calls_.emplace_back(call, now);
   return call;
 }
@@ -34,15 +35,22 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   });
   if (answered == calls_.end()) return;
   const auto& [call, called_at] = *answered;
+  // A source that has not stored a siding could take this fence for proof that it has not voted.
+  const bool knows_fence =
+      !papers_.is_fenced || (ballot.siding && ballot.siding->roll >= papers_.version());
   const Vote vote{now + ballot.begins_in,
                   called_at + (role == Role::kSource ? relied_part_of(call.term) : kLeaseTerm),
-                  called_at, now, ballot};
+                  called_at,
+                  now,
+                  ballot,
+                  !ballot.is_provisional && knows_fence};
   if (role == Role::kSource) {
     const Duration slower = now - called_at - answer_time_;
     answer_time_ += slower > 0s ? std::min(slower, kMostSlowing) : slower / kAnswersToRecover;
     if (Vote& held = sources_[from]; called_at >= held.called_at) held = vote;
+    if (Vote& held = firm_[from]; vote.is_firm && called_at >= held.called_at) held = vote;
     is_roll_sure_ |= papers_.roll && ballot.roll == papers_.version();
-    if (horizon_by_sources(now) <= now) papers_.is_overridden = false;
+    if (horizon_by_sources(firm_, now) <= now) papers_.is_overridden = false;
     return review_agreement(now);
   }
   const Seat seat = seat_of(from);
@@ -55,6 +63,7 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
 void Lease::resign() {
   calls_.clear();
   sources_.clear();
+  firm_.clear();
   voters_.clear();
   inherited_until_ = kLongAgo;
   papers_.is_overridden = false;
@@ -87,6 +96,12 @@ LocalTime Lease::in_touch_at() const {
 
 bool Lease::is_apart(LocalTime now) const {
   return is_needed() && now > in_touch_at() + (term() / kSilencesInATerm);
+}
+
+bool Lease::is_meeting(LocalTime now) const {
+  return is_needed() && std::ranges::any_of(sources_in_touch(now), [this](NodeId source) {
+           return !sources_.at(source).is_firm;
+         });
 }
 
 bool Lease::may_others_stand_in() const {
@@ -125,14 +140,18 @@ LocalTime Lease::held_from(LocalTime now, LocalTime renewed_since) const {
       std::max(horizon_by_roll(papers_.roll->body, now, renewed_since), voter_.free_for(self_));
   if (papers_.previous)
     by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, now, renewed_since));
-  return std::max(std::min(horizon_by_sources(now, renewed_since), by_roll), least_horizon_);
+  // A source that has forgotten its vote needs the roll, which makes it wait for its votes for us.
+  const LocalTime by_sources =
+      horizon_by_sources(by_roll != kNever ? sources_ : firm_, now, renewed_since);
+  return std::max(std::min(by_sources, by_roll), least_horizon_);
 }
 
-LocalTime Lease::horizon_by_sources(LocalTime now, LocalTime renewed_since) const {
+LocalTime Lease::horizon_by_sources(const std::map<NodeId, Vote>& votes, LocalTime now,
+                                    LocalTime renewed_since) const {
   LocalTime since = papers_.roll ? kLongAgo : kNever;
   for (const NodeId source : other_sources()) {
-    const auto vote = sources_.find(source);
-    if (vote == sources_.end() || !vote->second.lasts(now, renewed_since)) return kNever;
+    const auto vote = votes.find(source);
+    if (vote == votes.end() || !vote->second.lasts(now, renewed_since)) return kNever;
     since = std::max(since, vote->second.begins);
   }
   return since;
@@ -201,7 +220,8 @@ bool Lease::may_propose(LocalTime now) const {
   const auto knows_more = [this](NodeId source) {
     return sources_.at(source).ballot.roll > papers_.version();
   };
-  if (in_touch.empty() || papers_.previous || std::ranges::any_of(in_touch, knows_more))
+  if (in_touch.empty() || is_meeting(now) || papers_.previous ||
+      std::ranges::any_of(in_touch, knows_more))
     return false;
   // A third source that has been replaced can be left out once it could not win without learning
   // of that.
@@ -210,10 +230,11 @@ bool Lease::may_propose(LocalTime now) const {
 
 void Lease::propose(LocalTime now, Signed<LeaseRoll> roll) {
   ensure(roll.body.version > papers_.version() && !papers_.previous, "rolls change one at a time");
-  least_horizon_ = horizon(now).value();
+  const LocalTime held_since = horizon(now).value();
   // Nothing binds the sources before the first roll, which an empty one stands for.
   std::optional<Signed<LeaseRoll>> previous = papers_.roll;
   learn(std::move(roll));
+  least_horizon_ = held_since;
   papers_.previous =
       previous ? std::move(previous) : Signed<LeaseRoll>{.text = encode_body(LeaseRoll{})};
 }
@@ -221,6 +242,9 @@ void Lease::propose(LocalTime now, Signed<LeaseRoll> roll) {
 void Lease::learn(Signed<LeaseRoll> roll) {
   if (!papers_.adopt(std::move(roll))) return;
   sided_.clear();
+  // The new roll ends its author's fence, after which the voters need not know of that lease.
+  for (const auto& [source, vote] : sources_)
+    least_horizon_ = std::max(least_horizon_, vote.begins);
   std::erase_if(voters_, [this](const auto& entry) {
     return calls_.empty() || entry.second.ends < calls_.back().second;
   });

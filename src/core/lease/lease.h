@@ -3,7 +3,8 @@
 // A source's count of its votes. No two sources hold the lease at one moment, since each way of
 // holding it shares a voter with every way that another source could:
 //
-// - Every other source votes for it. This is the usual way, and needs no other node.
+// - Every other source votes for it. This is the usual way, and needs no other node. A provisional
+//   vote also needs the roll's, but those need not have begun.
 // - Most of the roll does, not counting voters that have sided with another source.
 // - It is fenced, which means that most of the roll has sided with it, and over a fifth of the roll
 //   or most of its relays vote for it. So it outlives most sites once the other source has gone.
@@ -90,6 +91,8 @@ class Lease {
     LocalTime called_at = kLongAgo;
     LocalTime came_at = kLongAgo;
     LeaseBallot ballot;
+    /// Of a source: it is not provisional.
+    bool is_firm = false;
 
     [[nodiscard]] bool lasts(LocalTime now, LocalTime renewed_since) const {
       return now < ends && called_at >= renewed_since;
@@ -97,8 +100,10 @@ class Lease {
   };
 
   [[nodiscard]] std::vector<NodeId> other_sources() const;
+  /// Whether the last vote of a source in touch is provisional.
+  [[nodiscard]] bool is_meeting(LocalTime now) const;
   /// Both are kNever if the votes do not suffice.
-  [[nodiscard]] LocalTime horizon_by_sources(LocalTime now,
+  [[nodiscard]] LocalTime horizon_by_sources(const std::map<NodeId, Vote>& votes, LocalTime now,
                                              LocalTime renewed_since = kLongAgo) const;
   [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime now,
                                           LocalTime renewed_since) const;
@@ -113,7 +118,9 @@ class Lease {
   Duration answer_time_{};
   /// The recent ones, and when each was made.
   std::deque<std::pair<Call, LocalTime>> calls_;
+  /// Each one's last vote, and its last firm one.
   std::map<NodeId, Vote> sources_;
+  std::map<NodeId, Vote> firm_;
   std::map<Seat, Vote> voters_;
   /// From when each voter that has sided with this source is free of its votes for others.
   std::map<Seat, LocalTime> sided_;

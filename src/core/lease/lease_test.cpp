@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kSources = 2;
 constexpr Duration kStep = 20ms;
+constexpr Duration kSlowestDisk = 500ms;
 
 std::string name_of(size_t node) { return "node-" + std::to_string(node); }
 NodeId id_of(size_t node) { return node_id(name_of(node)); }
@@ -30,6 +31,12 @@ class Set {
     /// It changes at a restart, which loses what was on its way.
     int run = 0;
     Duration held_at{-kForever};
+    /// When it held the lease before a restart, as far as it has found out. It signs nothing older.
+    Duration resumes_from{-kForever};
+    /// What it has heard of last, with the time by a clock without an offset.
+    std::optional<std::pair<size_t, LastCall>> last_call;
+    /// Of a source: its papers in each of the last steps. A disk may have stored only the oldest.
+    std::deque<LeasePapers> unstored;
   };
 
   Set(std::uint64_t seed, size_t relays, size_t edges)
@@ -47,7 +54,18 @@ class Set {
     member.lease.emplace(id_of(node), member.papers, *member.voter, now_at(node));
     member.lease->expect_roll(has_roll_);
     member.leads = false;
+    member.unstored.clear();
+    member.resumes_from = -kForever;
     ++member.run;
+  }
+  /// A source that has restarted learns from `voter` which call was the last.
+  void tell_last_call(size_t source, size_t voter) {
+    if (!nodes[voter].last_call) return;
+    auto [caller, last] = *nodes[voter].last_call;
+    last.is_own = caller == source;
+    if (last.is_own && last.had_lease) nodes[source].resumes_from = last.made_at.time_since_epoch();
+    last.made_at += nodes[source].clock;
+    nodes[source].voter->note_last_call(last);
   }
   /// Those from `first` up to `end` hear only the others on `sides`.
   void move(size_t first, size_t end, unsigned sides) {
@@ -68,7 +86,11 @@ class Set {
       while (!mail_.empty() && mail_.begin()->first <= now_)
         mail_.extract(mail_.begin()).mapped()();
       for (size_t source = 0; source < kSources; ++source) {
-        if (nodes[source].leads && now_ % 100ms == 0ms) call(source);
+        Member& member = nodes[source];
+        if (member.leads) member.voter->note_lead(now_at(source));
+        if (member.leads && now_ % 100ms == 0ms) call(source);
+        member.unstored.push_back(member.papers);
+        if (std::ssize(member.unstored) > kSlowestDisk / kStep) member.unstored.pop_front();
       }
       check();
     }
@@ -82,6 +104,8 @@ class Set {
   unsigned yields = 0;
   /// Whether rolls leave out voters at random.
   bool are_rolls_random = false;
+  /// Whether a source that restarts finds the last call, and so may wait less.
+  bool are_calls_found = false;
 
  private:
   [[nodiscard]] LocalTime now_at(size_t node) const { return LocalTime{now_ + nodes[node].clock}; }
@@ -101,8 +125,16 @@ class Set {
   void call(size_t source) {
     Lease& lease = *nodes[source].lease;
     const Call call = lease.call(now_at(source), ++calls_, {});
+    const LastCall last{.call = call,
+                        .made_at = LocalTime{now_},
+                        .had_lease = holds(source),
+                        .was_fenced = holds(source) && lease.is_fenced() && call.is_apart};
     for (size_t node = 0; node < nodes.size(); ++node) {
-      if (node != source) send(source, node, [=, this] { answer(node, source, call); });
+      if (node == source) continue;
+      send(source, node, [=, this] {
+        nodes[node].last_call = {source, last};
+        answer(node, source, call);
+      });
     }
     const bool is_due = are_rolls_random ? random.below(10) == 0
                                          : !nodes[source].papers.roll || lease.has_sidings();
@@ -154,7 +186,8 @@ class Set {
       Member& holder = nodes[source];
       const LocalTime horizon = holder.lease->horizon(now_at(source)).value();
       // A vote tells of the last minute at most, and no frame is so old.
-      if (const Duration other = nodes[1 - source].held_at; other > now_ - 50s) {
+      if (const Duration other = nodes[1 - source].held_at;
+          other > std::max<Duration>(now_ - 50s, holder.resumes_from)) {
         ASSERT_LT(other, now_) << "two sources hold the lease";
         ASSERT_GE(horizon, LocalTime{other + holder.clock}) << "the horizon is too early";
       }
@@ -224,7 +257,7 @@ TEST_F(TwelveVoters, AFencedSourceOutlivesEverySiteAndItsOwnRestart) {
   lose_standby();
   set_.move(kFirstEdge, kEnd, 0);
   set_.restart(0, LeasePapers(set_.nodes[0].papers));
-  set_.nodes[0].voter->note_last_call(kLeaseTerm, kLongAgo);
+  set_.tell_last_call(0, kSources);
   set_.nodes[0].leads = true;
   set_.run_for(3s);
   EXPECT_TRUE(set_.holds(0));
@@ -309,9 +342,18 @@ TEST(Lease, ARollWhoseAuthorLostTheLeadAtOnceStillReachesEveryNode) {
 TEST(Lease, ARestartedSourceWaitsOutAVoteThatItMayHaveCastOnTheOtherSideOfASplit) {
   LeasePapers papers;
   LeaseVoter voter(papers, Role::kSource, LocalTime{});
-  voter.note_last_call(kLeaseTerm);
+  voter.note_last_call({});
   EXPECT_GE(voter.free_for(id_of(0)), LocalTime{relied_part_of(kLeaseTerm)});
   EXPECT_LT(voter.free_for(id_of(0)), LocalTime{kLongestTerm});
+}
+
+TEST(Lease, AQuickRestartSavesTheWaitOnlyIfTheSourceHeldTheLease) {
+  for (const bool had_lease : {false, true}) {
+    LeasePapers papers;
+    LeaseVoter voter(papers, Role::kSource, LocalTime{});
+    voter.note_last_call({.made_at = LocalTime{-100ms}, .is_own = true, .had_lease = had_lease});
+    EXPECT_EQ(voter.free_for(id_of(0)) < LocalTime{}, had_lease);
+  }
 }
 
 TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {
@@ -339,6 +381,8 @@ void disturb(Set& set, size_t node, size_t source, std::array<LeasePapers, kSour
       break;
     case 4:
       set.restart(node, LeasePapers(set.nodes[node].papers));
+      if (node < kSources && set.are_calls_found)
+        set.tell_last_call(node, kSources + random.below(set.nodes.size() - kSources));
       break;
     case 5:
       if (node >= kSources) set.restart(node, {});
@@ -362,7 +406,7 @@ void disturb(Set& set, size_t node, size_t source, std::array<LeasePapers, kSour
 }
 
 class RandomSets : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomSets, testing::Range(0, 8));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomSets, testing::Range(0, 12));
 
 TEST_P(RandomSets, NeverHaveTwoHoldersAndEveryHorizonCoversTheOldLease) {
   int holders = 0;
@@ -374,6 +418,7 @@ TEST_P(RandomSets, NeverHaveTwoHoldersAndEveryHorizonCoversTheOldLease) {
     Set set(seed, seed % 4, 1 + (seed % 7));
     Random& random = set.random;
     set.are_rolls_random = true;
+    set.are_calls_found = GetParam() >= 8;
     std::array<LeasePapers, kSources> backups;
     for (int step = 0; step < 150 && !HasFailure(); ++step) {
       const size_t node = random.below(set.nodes.size());
@@ -387,6 +432,39 @@ TEST_P(RandomSets, NeverHaveTwoHoldersAndEveryHorizonCoversTheOldLease) {
   EXPECT_GT(holders, 300);
   EXPECT_GT(fenced, 20);
   EXPECT_GT(old_disks, 20);
+}
+
+// The sources meet out of the voters' hearing. One votes for the other, restarts, and finds the
+// voters, whose last call is from before the meeting.
+TEST_P(RandomSets, HaveNoTwoHoldersWhenASourceForgetsItsVote) {
+  int holders = 0;
+  for (int world = 0; world < 60 && !HasFailure(); ++world) {
+    const int seed = (1000 * GetParam()) + world;
+    SCOPED_TRACE(seed);
+    Set set(seed, seed % 3, 1 + (seed % 5));
+    Random& random = set.random;
+    if (random.chance(0.5)) {
+      set.move(1, 2, 0);
+      set.run_for(kStep * random.below(150));
+    }
+    const size_t forgetful = random.below(kSources);
+    if (random.chance(0.3)) {
+      set.restart(forgetful, LeasePapers(set.nodes[forgetful].papers));
+      set.run_for(kStep * random.below(50));
+    }
+    set.move(0, kSources, 2);
+    set.nodes[1 - forgetful].leads = true;
+    set.yields = 100;
+    set.run_for(kStep * (1 + random.below(random.chance(0.5) ? 25 : 75)));
+    set.yields = 0;
+    set.restart(forgetful, LeasePapers(set.nodes[forgetful].unstored.front()));
+    set.tell_last_call(forgetful, kSources);
+    set.move(forgetful, forgetful + 1, 1);
+    set.nodes[forgetful].leads = true;
+    set.run_for(4s);
+    holders += set.holds(forgetful) ? 1 : 0;
+  }
+  EXPECT_GT(holders, 40);
 }
 
 TEST(Candidates, TenThousandNodesVoteByASampleThatDoesNotDependOnTheOrderOfHearing) {

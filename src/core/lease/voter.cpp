@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kDrift = 2ms;
 /// No frame waits for so long.
 constexpr Duration kAgesAgo = 1min;
+/// A source that is back so soon after it held the lease has cast only provisional votes since.
+constexpr Duration kQuickRestart = 500ms;
+/// That span and the error of a clock. It is also the time that a disk has to store a siding.
+constexpr Duration kProvisionalFor = kQuickRestart + 50ms;
 
 }  // namespace
 
@@ -19,11 +23,26 @@ LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
     : papers_(papers),
       is_source_(role == Role::kSource),
       promises_{.last_ends = now - kAgesAgo,
-                .others_end = now + (is_source_ ? kLongestTerm : kLeaseTerm) + kDrift},
+                .others_end = now + (is_source_ ? kLongestTerm : kLeaseTerm) + kDrift,
+                .led_at = now},
+      sided_at_(now),
       started_at_(now) {}
 
-void LeaseVoter::note_last_call(Duration term, LocalTime ended_by) {
+void LeaseVoter::note_last_call(const LastCall& last) {
   if (!started_at_) return;
+  const Duration term = last.call.term;
+  // A source sides before it gives any firm vote across a fence, and only a later roll undoes that.
+  const bool has_not_met =
+      last.was_fenced && last.call.roll == papers_.version() && !papers_.siding;
+  const bool is_timed = last.made_at != kNever;
+  LocalTime ended_by = kNever;
+  if (last.is_own) {
+    const bool was_quick =
+        last.had_lease && is_timed && *started_at_ < last.made_at + kQuickRestart;
+    if (has_not_met || was_quick) ended_by = kLongAgo;
+  } else if (has_not_met && is_timed) {
+    ended_by = last.made_at + term;
+  }
   promises_.others_end =
       std::clamp(ended_by, *started_at_ - kAgesAgo, *started_at_ + relied_part_of(term)) + kDrift;
 }
@@ -39,21 +58,36 @@ LocalTime LeaseVoter::free_for(NodeId source) const {
                                          : std::max(promises_.last_ends, promises_.others_end);
 }
 
+void LeaseVoter::take_side(LocalTime now, NodeId source, const Call& call) {
+  if (!is_source_) {
+    if (call.is_apart && call.roll > 0 && call.roll >= papers_.version() && papers_.is_briefed &&
+        !papers_.siding)
+      papers_.siding = {source, call.roll};
+    return;
+  }
+  const std::uint32_t roll = std::max(call.roll, papers_.version());
+  if ((!call.is_apart && !papers_.is_fenced) || (papers_.siding && papers_.siding->roll >= roll))
+    return;
+  papers_.siding = {source, roll};
+  sided_at_ = now;
+}
+
 LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at) {
   const LocalTime begins = free_for(source);
   const Duration term = is_source_ ? call.term : kLeaseTerm;
   started_at_.reset();
-  promises_ = {source, std::max(promises_.last_ends, heard_at + term + kDrift), begins};
-  if (call.is_apart && call.roll > 0 && call.roll >= papers_.version() && papers_.is_briefed &&
-      !papers_.siding) {
-    papers_.siding = {source, call.roll};
-  }
+  promises_ = {source, std::max(promises_.last_ends, heard_at + term + kDrift), begins,
+               promises_.led_at};
+  take_side(now, source, call);
+  const bool shows_siding = papers_.siding && (!is_source_ || now >= sided_at_ + kProvisionalFor);
   return {.epoch = call.epoch,
           .time = call.time,
           .begins_in = time_until(now, begins),
           .roll = papers_.version(),
           .is_briefed = papers_.is_briefed,
-          .siding = papers_.siding};
+          .siding = shows_siding ? papers_.siding : std::nullopt,
+          .is_provisional = is_source_ && (now < promises_.led_at + kProvisionalFor ||
+                                           (papers_.is_fenced && !shows_siding))};
 }
 
 }  // namespace lockstep

@@ -3,6 +3,11 @@
 // A vote is a span of time. It ends one term after the beacon that it answers was signed, and it
 // begins when the voter's last vote for any other source has ended. So one voter's votes for two
 // sources never overlap, and no two clocks need agree.
+//
+// A node that restarts waits out the vote that it may have cast. A source need not if it has only
+// just held the lease, or if the feed's last leader is fenced and its disk shows no siding. So any
+// vote that it could forget in one of those ways is *provisional*, and holds only beside the roll's
+// (journal/first-rolls-and-forgotten-votes.md).
 
 #include "core/lease/roll.h"
 
@@ -30,6 +35,16 @@ struct Call {
   Duration term = kLeaseTerm;
 };
 
+/// The newest call that a source finds in the feed after a restart. There may be later ones.
+struct LastCall {
+  Call call;
+  /// kNever until the source has the feed's time.
+  LocalTime made_at = kNever;
+  bool is_own = false;
+  bool had_lease = false;
+  bool was_fenced = false;
+};
+
 struct LeaseBallot {
   /// Of the call.
   std::uint64_t epoch = 0;
@@ -39,15 +54,18 @@ struct LeaseBallot {
   /// The version of the voter's roll.
   std::uint32_t roll = 0;
   bool is_briefed = false;
+  /// A source shows it only once it has had the time to store it.
   std::optional<Siding> siding;
   /// From a source: it is hot, or may be with its next pictures, and so may sign spares.
   bool may_stand_in = false;
   /// From a source: its spares before this frame may have other times than the call's departure.
   std::uint64_t spares_until = 0;
+  /// From a source: it could forget this vote in a restart.
+  bool is_provisional = false;
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.begins_in, self.roll, self.is_briefed, self.siding,
-                    self.may_stand_in, self.spares_until);
+                    self.may_stand_in, self.spares_until, self.is_provisional);
   }
 };
 
@@ -66,9 +84,11 @@ struct Promises {
   LocalTime last_ends{};
   /// Of those for all other sources.
   LocalTime others_end{};
+  /// Of a source: when it last led, or else started.
+  LocalTime led_at = kLongAgo;
 
   static auto fields(auto& self) {
-    return std::tie(self.last_source, self.last_ends, self.others_end);
+    return std::tie(self.last_source, self.last_ends, self.others_end, self.led_at);
   }
 };
 
@@ -84,9 +104,10 @@ class LeaseVoter {
   /// When its votes for all sources but that one end.
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
-  /// For a source, whose restart would otherwise cost the longest term: the last call that it can
-  /// have answered asked for `term`, and that vote has `ended_by` then, if this is known.
-  void note_last_call(Duration term, LocalTime ended_by = kNever);
+  /// For a source, as long as it leads.
+  void note_lead(LocalTime now) { promises_.led_at = now; }
+  /// For a source, whose restart would otherwise cost the longest term.
+  void note_last_call(const LastCall& last);
   /// Whether that could still free it sooner. It cannot after the first vote.
   [[nodiscard]] bool awaits_last_call(LocalTime now) const {
     return started_at_ && now < *started_at_ + kLongestTerm;
@@ -99,9 +120,13 @@ class LeaseVoter {
   }
 
  private:
+  void take_side(LocalTime now, NodeId source, const Call& call);
+
   LeasePapers& papers_;
   bool is_source_;
   Promises promises_;
+  /// At a start too, since the last program may not have stored its siding.
+  LocalTime sided_at_;
   /// Until it first votes.
   std::optional<LocalTime> started_at_;
 };

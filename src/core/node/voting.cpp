@@ -14,8 +14,6 @@ constexpr Duration kUrgentFor = 1500ms;
 constexpr Duration kCandidateFor = 3s;
 constexpr Duration kInviteEvery = 400ms;
 constexpr Duration kProposeEvery = 500ms;
-/// A leader that is back so soon after its last beacon is taken not to have voted meanwhile.
-constexpr Duration kQuickRestart = 500ms;
 /// An edge probes a server that it does not need once a second.
 constexpr Duration kWayUnheard = 1300ms;
 
@@ -30,8 +28,7 @@ Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, bool 
       puller_(puller),
       wins_ties_(wins_ties),
       voter_(papers_, context.role, now),
-      lease_(context.self, papers_, voter_, now),
-      started_at_(now) {}
+      lease_(context.self, papers_, voter_, now) {}
 
 std::optional<Bytes> Voting::take_unsaved() {
   const Summary summary{papers_.version(), papers_.is_briefed,
@@ -99,6 +96,7 @@ void Voting::tick(LocalTime now, std::optional<FrameNumber> spares_until) {
   if (std::exchange(leads_, context_.leading) != context_.leading) {
     candidates_.start_from(now, papers_.roll ? &papers_.roll->body : nullptr);
   }
+  if (context_.leading) voter_.note_lead(now);
   if (!context_.leading && context_.feed.has_epoch()) vote(now, spares_until);
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
@@ -122,7 +120,7 @@ void Voting::heed_revocations() {
   lease_.set_revoked(std::move(revoked));
 }
 
-bool Voting::is_to_vote(LocalTime now, Duration term) {
+bool Voting::is_to_vote(LocalTime now, const Call& call) {
   if (context_.role != Role::kSource) {
     const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
     return is_seated || now < briefed_at_ + kCandidateFor;
@@ -130,18 +128,16 @@ bool Voting::is_to_vote(LocalTime now, Duration term) {
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
-  // It may have answered later calls on the other side of a split. But sources that meet make a new
-  // roll, so there were none if the feed's last leader is still fenced under the roll that we hold.
-  const bool has_not_met = beacon.leave == Leave::kFenced && beacon.roll == papers_.version();
-  if (leader.id() == context_.self) {
-    const bool was_quick = context_.clock.locked(now) &&
-                           started_at_ < context_.clock.to_local(beacon.time) + kQuickRestart;
-    voter_.note_last_call(term, has_not_met || was_quick ? kLongAgo : kNever);
-    return false;
-  }
-  if (!context_.clock.locked(now)) return !voter_.awaits_last_call(now);
-  voter_.note_last_call(term, has_not_met ? context_.clock.to_local(beacon.time) + term : kNever);
-  return true;
+  const bool is_own = leader.id() == context_.self;
+  const bool is_locked = context_.clock.locked(now);
+  if (!is_own && !is_locked) return !voter_.awaits_last_call(now);
+  voter_.note_last_call(
+      {.call = call,
+       .made_at = is_locked ? context_.clock.to_local(call.time) : kNever,
+       .is_own = is_own,
+       .had_lease = beacon.leave == Leave::kGiven || beacon.leave == Leave::kFenced,
+       .was_fenced = beacon.leave == Leave::kFenced});
+  return !is_own;
 }
 
 void Voting::vote(LocalTime now, std::optional<FrameNumber> spares_until) {
@@ -149,7 +145,8 @@ void Voting::vote(LocalTime now, std::optional<FrameNumber> spares_until) {
   const Beacon& beacon = context_.feed.beacon();
   const bool is_source = context_.role == Role::kSource;
   const Duration term = std::clamp<Duration>(beacon.term, kLeaseTerm, kLongestTerm);
-  if (!is_to_vote(now, term)) return;
+  const Call call{beacon.epoch, beacon.time, beacon.roll, beacon.is_apart, term};
+  if (!is_to_vote(now, call)) return;
   // A vote for a source that has gone would only keep its successor waiting. So would one for a
   // call that has run out, such as a relay still holds for a node that has just started.
   const LocalTime heard_at = context_.feed.beacon_rose_at();
@@ -157,7 +154,6 @@ void Voting::vote(LocalTime now, std::optional<FrameNumber> spares_until) {
       (context_.clock.locked(now) && beacon.time + term < context_.clock.to_feed(now)))
     return;
 
-  const Call call{beacon.epoch, beacon.time, beacon.roll, beacon.is_apart, term};
   const bool is_new = call.epoch != answered_.epoch || (call.is_apart && !answered_.is_apart);
   if (is_new) asked_since_ = now;
   const bool is_urgent = is_source || (call.is_apart && now < asked_since_ + kUrgentFor);

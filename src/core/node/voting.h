@@ -37,7 +37,7 @@ class Voting {
   [[nodiscard]] bool is_genuine(const Signed<LeaseRoll>& roll) const;
   void heed_revocations();
   /// For a source, also notes what the beacon shows of the roll and of its own earlier votes.
-  bool is_to_vote(LocalTime now, Duration term);
+  bool is_to_vote(LocalTime now, const Call& call);
   void vote(LocalTime now, std::optional<FrameNumber> spares_until);
   /// The servers by which a ballot could go, the main supplier first.
   [[nodiscard]] std::vector<NodeId> ways(LocalTime now, NodeId leader) const;
@@ -57,7 +57,6 @@ class Voting {
   /// All that tells one state of the papers from another.
   using Summary = std::tuple<std::uint32_t, bool, std::optional<Siding>, bool, bool, bool>;
   Summary saved_;
-  LocalTime started_at_;
   LocalTime next_review_ = kLongAgo;
 
   /// The call that it last answered, and since when calls have been like that.
