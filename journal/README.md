@@ -241,6 +241,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The sources' last wrong answers](last-wrong-sources.md)
 - [Wrong pictures, traced](wrong-pictures-traced.md)
 - [The lease and lent clocks on real processes](lease-and-lent-clocks-on-real-processes.md)
+- [First rolls, and votes that a restart forgets](first-rolls-and-forgotten-votes.md)
 
 ## The manual
 

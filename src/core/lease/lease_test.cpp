@@ -241,6 +241,22 @@ TEST_F(TwelveVoters, SourcesThatAnswerSlowlyStayInTouch) {
   }
 }
 
+// The last call that the voters have is from before the sources' answers grew slow.
+TEST_F(TwelveVoters, DISABLED_ARestartedSourceWaitsOutATermThatHasGrownUnseen) {
+  set_.move(0, kSources, 2);
+  set_.least_delay = 650ms;
+  set_.longest_delay = 700ms;
+  set_.run_for(6s);
+  set_.least_delay = 0ms;
+  set_.longest_delay = 60ms;
+  set_.restart(1, LeasePapers(set_.nodes[1].papers));
+  set_.tell_last_call(1, kSources);
+  set_.move(1, 2, 1);
+  set_.nodes[1].leads = true;
+  set_.run_for(4s);
+  EXPECT_TRUE(set_.holds(1));
+}
+
 TEST_F(TwelveVoters, TheLargerSideOfASplitHolds) {
   split_off(7);
   EXPECT_FALSE(set_.holds(0));
