@@ -23,7 +23,7 @@ The rules were not measured alone, but for the world that each closed. Each of t
 | A hole at a new sender leaves the RTP count in doubt | Only a loss did, so a successor began 19 numbers short | `seam-hides-a-short-count` |
 | A silence does not use up the second in which a sender's lead-in is judged | One packet came, and the tail of a picture a second later, which passed for a stream without video | `tail-after-a-silence-plays` |
 | What comes together with any awaited tail is of that frame | That held only for another program's tail. Tables behind late sound left as a frame of their own | `held-tables-leave-alone` |
-| An edge goes in steps to any count that leaps by over 30,000 within 10 s | It did so only within 0.5 s, and a takeover has a gap. Each of a successor's margins is capped, but three can add up. The world that once showed it is lost, so this cause is by reading | `Cutter.NoLeapOfTheFeedsCount…` |
+| An edge goes in steps to any count that leaps by over 30,000 within 30 s | It did so only within 0.5 s, and a takeover has a gap. Each of a successor's margins is capped, but three can add up. The world that once showed it is lost. An independent check then saw a jump of 40,219 on real processes, after a silence of 14.2 s, which the first bound of 10 s missed | `Cutter.NoLeapOfTheFeedsCount…` |
 | A frame has no opening if sound comes in it before the source's very first tables | An output with `audio` believed those tables from the frame's start | `Selector.DoesNotStartThereEvenIfThose…` |
 
 ## The sweep

@@ -7,8 +7,9 @@ namespace {
 
 /// After so long, a lower number is a new count, as when a source is revoked.
 constexpr Duration kMostDoubt = 1s;
-/// A receiver that has had nothing for longer takes any number.
-constexpr Duration kReceiverRemembers = 10s;
+/// A receiver that has had nothing for longer takes any number. It is well over the pause of the
+/// coldest takeover.
+constexpr Duration kReceiverRemembers = 30s;
 
 }  // namespace
 

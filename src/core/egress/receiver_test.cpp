@@ -136,7 +136,7 @@ TEST(Cutter, NoLeapOfTheFeedsCountReadsAsAStepBackEvenAfterAGap) {
   for (std::uint64_t seed = 1; seed <= 100; ++seed) {
     Random random(seed);
     const DatagramNumber leap = 20'000 + random.below(80'000);
-    const Duration gap = random.below(9000) * 1ms;
+    const Duration gap = random.below(29'000) * 1ms;
     std::vector<Frame> feed = feed_at(std::nullopt);
     for (Frame& frame : std::span(feed).subspan(80)) {
       frame.first_datagram += leap;
