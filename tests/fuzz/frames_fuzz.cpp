@@ -46,7 +46,8 @@ void run(Reader script) {
     for (const Packager::WholePart& part : packager.add(frame).parts) {
       require(ts::is_whole_packets(part.bytes), "viewers get whole packets");
       for (const SoundTrack& track : describer.sound_tracks())
-        require(ts::is_whole_packets(sound_alone(part.bytes, track)), "so they do of sound alone");
+        require(ts::is_whole_packets(SoundCutter().cut(part.bytes, track)),
+                "so they do of sound alone");
     }
   }
   std::ignore = describer.description();
