@@ -100,6 +100,9 @@ def check_cues(record: Record, verdict: Verdict) -> None:
     for edge, feed, at, path, text in _playlists(record):
         if "~sound" in path or is_unjudged(record, feed, at) or is_unjudged(record, feed, at - 45):
             continue
+        upgrades = [event["until"] for event in record.of_kind("upgrade") if edge in event["nodes"]]
+        if at < min(upgrades, default=0):
+            continue  # The last release may list no cues.
         listed = re.findall("#EXT-X-DATERANGE:(.*)", text)
         by_bytes = {tag.rpartition("=0x")[2]: _attributes(tag) for tag in listed}
         for tag in listed:
