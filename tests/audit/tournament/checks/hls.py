@@ -1,5 +1,6 @@
 """What viewers got: segments, their languages, and the playlists' cues."""
 
+import itertools
 import re
 from collections import defaultdict
 from collections.abc import Iterator
@@ -47,6 +48,8 @@ def check_files(record: Record, verdict: Verdict) -> None:
             language, sounds = folder.removeprefix("~sound-"), sounds + 1
             got = [one for one in inside if one[0] in SOUND_PIDS]
             wanted = [one for frame in segments.get(segment, []) for one in frame.others if one[2] == language]
+            # A rendition is silent from where its language leaves its PID until the segment's end.
+            wanted = list(itertools.takewhile(lambda one: one[0] == wanted[0][0], wanted))
             if {one[2] for one in got} - {language} or (segment in segments and got != wanted):
                 found = sorted({one[2] for one in got})
                 verdict.breach("hls languages", where, at, f"{len(got)} packets of {found}, for {len(wanted)}")
