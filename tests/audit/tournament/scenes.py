@@ -117,10 +117,10 @@ def _faults(run: RunningSet, draw: random.Random) -> list[tuple[str, Step]]:
 
 
 def _commands(run: RunningSet, draw: random.Random, server: str, turn: int) -> None:
-    """Tokyo's right to f1 comes by command and goes again, and each plan in between leaves it alone."""
+    """Commands give Tokyo f1 in place of the plan's f3, and then undo that. No `apply` may change either."""
     if turn % 6 in (0, 4):
-        verb = "withdraw" if turn % 6 else "grant"
-        run.ask(server, verb, KEY, f"@{server}", "f1", "tokyo")
+        for verb, feed in zip(("grant", "withdraw"), ("f3", "f1") if turn % 6 else ("f1", "f3")):
+            run.ask(server, verb, KEY, f"@{server}", feed, "tokyo")
     elif turn % 6 in (2, 5):
         run.plan["titles"] = {"oslo": f"Oslo {turn}"}
         run.ask(server, "apply", PLAN)

@@ -17,8 +17,11 @@ def check_decisions(record: Record, verdict: Verdict) -> None:
     for command in record.commands("apply", "grant", "withdraw", "logs", "restart", "upgrade"):
         verb, at = command["words"][0], command["from"]
         if command["code"]:
-            said = " ".join(command["said"].split())[-300:]
-            verdict.note("refused", verb, at, f"{said} {record.around(command['until'])}")
+            said = " ".join(command["said"].split())[:300]
+            # Only a fault can excuse a refusal, and none excuses an `apply` that stops at a command's right.
+            is_excused = record.faults_near(at - 2, command["until"]) and "does not know of the change" not in said
+            say = verdict.note if is_excused and verb != "upgrade" else verdict.breach
+            say("refused", verb, at, f"{said} {record.around(command['until'])}")
         elif entry := re.search(r"It is entry (\d+)", command["out"]):
             confirmed.append(int(entry[1]))
             if not re.search(rf"^\s*{entry[1]}\b", histories[0], re.M):
