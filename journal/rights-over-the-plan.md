@@ -42,6 +42,12 @@ Each of these would give somebody a match, and each has a test in `OverThePlan`.
 `RandomOperators.RightsOfCommandsLieOverThePlans` adds a desk that applies plans in ignorance of the commands, under the same splits and lost disks. Its 120 simulated worlds put 808 plans into force with rights over them.
 `plans/commands-rights-lie-over-plan` does it with real processes, and replaces a case that required `apply` to stop.
 
+Other seeds found two things that the code before this change shows too.
+
+- **An edge went back to the first rights file.** In one of 360 worlds, an emptied source swapped its first entry for another server's of the same file, and was then cut off with an edge. The edge took that for a source that had begun
+  again, and dropped four confirmed entries until the split ended. A swap no longer counts as a move, and 1,440 further worlds passed.
+- In one of 1,800 worlds of the older test (seed 100120, two servers), the last command is refused until `keepers --renew`. That was not traced.
+
 ## Left
 
 - `group`, `site` and `trust` still stop an `apply` that lacks their work. A merge of members can put a host at two sites, and no booking needs them.

@@ -149,7 +149,10 @@ void OwnView::review(LocalTime now, const Peer& peer) {
   Server& server = servers_[peer.id];
   const Position& theirs = word->position;
   if (server.position != theirs) {
-    server.has_moved = server.position.has_value();
+    // An emptied server may swap its entry for another server's of the same file, and has not
+    // begun again by that.
+    server.has_moved |= server.position && (server.position->rank() != theirs.rank() ||
+                                            server.position->index != theirs.index);
     server.position = theirs;
     server.since = now;
     server.asked_at = kLongAgo;

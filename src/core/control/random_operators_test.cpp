@@ -138,6 +138,14 @@ TEST_P(RandomOperators, RightsOfCommandsLieOverThePlans) {
   RecordProperty("overlaid", static_cast<int>(world.overlaid));
 }
 
+TEST(AnEdge, KeepsItsViewBesideAnEmptiedSourceThatHasOnlySwappedItsFirstEntry) {
+  WorldWithPlans world(9'899'231, 3);
+  for (int round = 0; round < 2; ++round) {
+    world.play_round();
+    world.check();
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomOperators,
                          testing::Combine(testing::Range(0, 40), testing::Values(5, 3, 2)));
 
