@@ -279,15 +279,20 @@ TEST_F(ApplyTest, AHostThatCannotStartOrLosesTheSetGoesBackAndSaysSo) {
                     ContainsRegex("in use, so it went back.*: rome\n")));
 }
 
-TEST_F(ApplyTest, RefusesToUndoAGrantOrAnotherOperatorsPlan) {
+TEST_F(ApplyTest, UndoesNeitherACommandsRightsNorAnotherOperatorsPlan) {
   open_second_desk();
   command("withdraw alice.operator-key ../main/node.toml final europe", 0, "second");
   EXPECT_THAT(command("grant alice.operator-key ../main/node.toml final olso", 1, "second"),
               HasSubstr("did you mean oslo?"));
   command("grant alice.operator-key ../main/node.toml final oslo", 0, "second");
+  EXPECT_THAT(command("apply cup.toml"),
+              HasSubstr("  final is granted to oslo\n  final is withdrawn from europe\n"));
+  EXPECT_THAT(command("controls ../main/node.toml"),
+              testing::EndsWith("is oslo, rome\nthe feed final is granted to oslo\n"));
+  edit(R"(to = "europe")", R"(to = "rome")");
   EXPECT_THAT(command("apply cup.toml", 1),
-              AllOf(HasSubstr("the change by @alice"), HasSubstr("final is granted to rome")));
-  edit(R"(to = "europe")", R"(to = "oslo")");
+              AllOf(HasSubstr("withdrawn from europe"), HasSubstr("final is granted to rome")));
+  edit(R"(to = "rome")", R"(to = "oslo")");
   command("apply cup.toml");
 
   command("apply cup.toml", 0, "second");
