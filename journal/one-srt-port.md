@@ -79,6 +79,8 @@ That check also tried wrong ids and passphrases, a change of languages and of pa
 `statements-through-a-hubs-death` passes in a lane. On the true clock, on an overloaded machine, a hub woke late for ten frames. The receivers got them, and the statements had them as missed and ours.
 A taker's record takes the edge's gaps as its own, and never learns that its output sent such a frame. That was a known issue, and is [mended](statements.md#late-frames).
 With that, the case passed three runs of three on the true clock, on four busy processors that stalled. In each, the steady taker `tv8` had no frame missed, and its statement was within one frame of what it got.
+Of three more runs, on a later build and a shared machine, one failed. Takers on both hubs lacked two frames, where the case allows none. The statements that were read had both as missed, and their played frames equalled what the receivers got.
+A stall of over the 400 ms of latency would do that, but the logs were not kept, so the cause is not known.
 
 ## Left as it is
 
