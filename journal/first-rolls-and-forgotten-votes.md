@@ -98,10 +98,11 @@ In 91000035 the leader dies and returns, and its successor is cut off a second l
 
 ### A test that passed by luck
 
-`ManyFeedsOnScarceLinesStayExact` demanded every frame of `feeds` 5. The handshake's new byte alone, with no new rule, made it miss 236, and with all of this entry it misses one.
+`ManyFeedsOnScarceLinesStayExact` demands every frame of `feeds` 5. The handshake's new byte alone, with no new rule, made it miss 236, and with all of this entry it misses one.
 That world was then run with twelve seeds for its packets. The old program broke a promise in three, and missed 893 frames. The new one does in five, and misses 288.
 
-The demand is now a rate: at most three of the first eight seeds, which is what both programs give. The world's own seed is an expected failure. That is looser for that one seed, and covers seven more.
+A rate replaced the demand for a while: at most three of the first eight seeds, which both programs give. That was looser for the world's own seed, so the demand is back.
+The frame is one of the first after the leader's death, at an edge that a full relay turns away 30 ms before the deadline.
 
 ### Left
 

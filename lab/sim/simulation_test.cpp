@@ -4,7 +4,6 @@
 
 #include <ranges>
 
-#include "lab/sim/test_seeds.h"
 #include "lab/world/random_world.h"
 #include "lab/world/world_options.h"
 
@@ -171,28 +170,13 @@ TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
   for (const int seed : {1, 5, 8, 9, 9500002}) {
     const Report report = simulate(World(parse_scenario(random_world("feeds", seed), "feeds")));
     EXPECT_LT(report.missed, report.due);
-    const bool is_mended = seed == 9 || seed == 9500002;
+    const bool is_mended = seed == 5 || seed == 9 || seed == 9500002;
     EXPECT_TRUE(!is_mended || report.promises_kept()) << to_text(report);
     for (const Breach& breach : report.breaches) {
       EXPECT_THAT(breach.kind, testing::AnyOf("missed", "slow_recovery", "flooded"))
           << to_text(report);
     }
   }
-}
-
-// One more byte in a handshake decides whether a run of this world loses frames, so it is judged
-// by a rate. tests/cases/open.txt holds the count of its own seed.
-TEST(Scenarios, ManyFeedsOnScarceLinesMostlyOutliveARelayAndThenTheLeader) {
-  int broken = 0;
-  for (int seed = 1; seed <= seeds_to_run(8); ++seed) {
-    Scenario scenario = parse_scenario(random_world("feeds", 5), "feeds");
-    scenario.seed = seed;
-    const Report report = simulate(World(scenario));
-    broken += report.promises_kept() ? 0 : 1;
-    for (const Breach& breach : report.breaches)
-      EXPECT_EQ(breach.kind, "missed") << to_text(report);
-  }
-  EXPECT_LE(broken, 3);
 }
 
 TEST(Scenarios, ARestartedLeaderSoonTakesOverFromAnUnderstudyThatIsCutOff) {
