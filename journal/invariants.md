@@ -33,7 +33,7 @@ That takes `src`, without tests, from 28 to 84, or from 0.21 to 0.62 in 1,000 li
 ## How they were tried
 
 In a release build with the option on: the tests of those folders and of `base`, `takeovers`, `sim`, `feed`, `input`, `marks`, `selection`, `jobs`, `releases` and `intruders`;
-each fuzz target's 1,000 seeded inputs, and 40,000 more for the five that reach `ts` or `egress`; and 119 random worlds. None of the 56 failed, so they have found no bug yet.
+each fuzz target's 1,000 seeded inputs, and 40,000 more for the five that reach `ts` or `egress`; and 209 random worlds. None of the 56 failed, so they have found no bug yet.
 Seven of `intruders`' tests of real processes failed in that run, each for a host that woke too late: they ran on the true clock, on busy processors.
 
 ## What was left out, and why

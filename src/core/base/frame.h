@@ -116,7 +116,7 @@ struct Frame {
   Bytes bytes;
   /// The SHA-256 of `bytes`, once verified.
   std::array<std::uint8_t, 32> digest{};
-  /// It was signed by a follower, in the place of the epoch's source (source/understudy.h).
+  /// It was signed by a follower, in the place of the epoch's source (source/spare_signer.h).
   bool is_spare = false;
   /// Its epoch's, once verified.
   TimelineId timeline{};

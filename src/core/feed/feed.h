@@ -3,7 +3,7 @@
 // What a node holds of the feed: the epoch that it follows, and the tails of earlier ones. Those
 // are kept until their last deadline, since an edge still has a latency's worth of them to play
 // after a takeover. Beside each there may be a stream of spares: frames of that epoch which the
-// other source has signed (source/understudy.h).
+// other source has signed (source/spare_signer.h).
 
 #include <list>
 
