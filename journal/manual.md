@@ -56,4 +56,4 @@ Following the pages found these:
 - A report has an empty row for each hub that is also a host of a site, since the plan grants it its takers' matches under its own name. Left as it is.
 
 The arguments that stood in the limits are now in [what cannot be known](what-cannot-be-known.md), and rules that an operator cannot act on in [fine rules](fine-rules.md).
-The aim was that docs/ should not grow. It was missed by about 4,000 words: what is left of the reference is keys, columns and limits that still hold.
+The aim was that docs/ should not grow. That was missed: it now has 54,600 words, of which the manual is 11,100. About 4,000 of the rise are from this work. What is left of the reference is keys, columns and limits that still hold.
