@@ -29,7 +29,8 @@ struct Options {
 };
 
 constexpr const char* kRow =
-    "{:8} {:6} {:>4} {:>5} | {:>7} {:>7} {:>6} | {:>6} {:>6} {:>5} | {:>5} | {:>8} {:>4} {}\n";
+    "{:8} {:6} {:>4} {:>5} | {:>7} {:>7} {:>6} | {:>6} {:>6} {:>5} | {:>5} | {:>8} {:>4} | {:>6} "
+    "{:>6} {}\n";
 
 /// Each feed's rate. Uneven ones fall as 1, 1/2, 1/3 and so on, and have the same mean.
 std::vector<double> rates_of_feeds(const Options& options, double mbps) {
@@ -92,7 +93,8 @@ void print_row(const Outcome& outcome, const std::string& system, const std::str
   fmt::print(kRow, system, encoder, mbps, edges, cpu("source"), cpu("relay"), cpu("edge"),
              memory("source"), memory("relay"), memory("edge"),
              fmt::format("{:.0f}", role("relay").mbps_sent), outcome.crowd.whole,
-             report.missed_at_worst_edge, verdict(report, system == "lockstep"));
+             report.missed_at_worst_edge, fmt::format("{:.1f}", report.skew_max_ms),
+             report.extras.at("machine_stalls_over_8ms"), verdict(report, system == "lockstep"));
 }
 
 /// A child that missed a frame earns the relay nothing, whoever was at fault.
@@ -144,9 +146,9 @@ bool run_case(const Options& options, const std::string& system, const std::stri
 
 bool run_all(const Options& options) {
   fmt::print("{:26} | {:^22} | {:^19} | {:5} | {}\n", "", "CPU, % of a core", "memory, MB", "Mbps",
-             "stand-ins; missed");
+             "stand-ins; missed | worst skew, ms; stalls of over 8 ms");
   fmt::print(kRow, "system", "input", "Mbps", "edges", "source", "relay", "edge", "source", "relay",
-             "edge", "edges", "whole", "edge", "promises");
+             "edge", "edges", "whole", "edge", "skew", "stalls", "promises");
   bool kept = true;
   for (const double mbps : options.rates) {
     for (const int edges : options.edges) {

@@ -35,6 +35,7 @@ Command srt_command(const World& world, const std::vector<Placement>& places, No
 
 void add_costs(Report& all, const Report& one) {
   all.missed_at_worst_edge += one.missed_at_worst_edge;
+  all.skew_max_ms = std::max(all.skew_max_ms, one.skew_max_ms);
   for (size_t at = 0; at < all.roles.size(); ++at) {
     RoleReport& sum = all.roles[at];
     const RoleReport& role = one.roles.at(at);
