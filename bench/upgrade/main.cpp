@@ -49,6 +49,7 @@ std::vector<Phase> phases_of(const World& world) {
   std::erase_if(phases, [](const Phase& phase) { return phase.nodes.empty(); });
   phases.insert(phases.begin(), {.name = "before"});
   phases.push_back({.name = "after"});
+  phases.push_back({.name = "later"});
   return phases;
 }
 
@@ -101,7 +102,13 @@ void print_phases(const std::vector<Phase>& phases, const std::set<std::string>&
 
 void print_outcome(const Report& report) {
   std::map<std::string, std::uint64_t> breaches;
-  for (const Breach& breach : report.breaches) breaches[breach.kind] += breach.count;
+  for (const Breach& breach : report.breaches) {
+    if (!breaches.contains(breach.kind) && breach.kind != "missed") {
+      fmt::print(stderr, "{} at {:.1f} s, {} {}: {}\n", breach.kind, second_of(breach.when),
+                 breach.node, breach.feed, breach.detail);
+    }
+    breaches[breach.kind] += breach.count;
+  }
   fmt::print("{:.0f} Mbps; skew {:.1f} ms; {:.0f} stalls of over 8 ms{}; breaches {}\n",
              report.feed_mbps, report.skew_max_ms, report.extras.at("machine_stalls_over_8ms"),
              report.lab_fell_behind.empty() ? "" : "; the lab fell behind", breaches);
