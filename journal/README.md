@@ -224,6 +224,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The round's last sweep](sweep-of-f59977b.md)
 - [The sweep after the second half of the round](sweep-of-518a7b6.md)
 - [The results of 518a7b6](results-of-518a7b6.md)
+- [The results before 0.5.0](results-before-0.5.0.md)
+- [The figures of 0.5.0, run by run](figures-of-0.5.0.md)
 - [Broken and repeated pictures, a third time](sources-third-round.md)
 - [Changed tests, read by someone who changed none](changed-tests-read.md)
 - [Tests for a busy host, read by someone who changed none](busy-host-tests-read.md)

@@ -48,7 +48,7 @@ every promise where 182 had, and one missed 1,044 frames.
 
 ## Where it stands
 
-[The results](../docs/results.md#hard-cases) have the figures on fresh seeds. They were measured just before `GATH` was confined to slow feeds.
+[The results](results-before-0.5.0.md#hard-cases) have the figures on fresh seeds. They were measured just before `GATH` was confined to slow feeds.
 On those `takeover` seeds, the code before this work kept 91 of 100 and missed 119 per million; now 94, and 253.
 
 ## What is left

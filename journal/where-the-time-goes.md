@@ -147,7 +147,7 @@ Under such overload an edge's first gaps can name a higher epoch and then a lowe
 At `6ceb2df7`, seed 4 missed 6,029 frames on a machine that stalled 82 times. The lab reported `name_reused` for 3,218 frames of `hd-17`, and `out_of_order`, `false_gap`, `unlogged` and `late`.
 They began at a change of epoch during the start. No logs were kept. Run it with `--keep DIR`.
 
-**It did not come again on a quiet machine.** Seeds 4 to 6 kept every promise at `4f78512f`, and alternately at `d7c93e98`; [the results](../docs/results.md#a-whole-package) have the figures. No stall was over 8 ms.
+**It did not come again on a quiet machine.** Seeds 4 to 6 kept every promise at `4f78512f`, and alternately at `d7c93e98`; [the results](results-before-0.5.0.md#a-whole-package) have the figures. No stall was over 8 ms.
 Before the leader's death the sources logged 58, 70 and 50 epochs for the 48 feeds, and 55, 48 and 50 at the earlier commit. So further epochs are usual, and did no harm there.
 
 **The lab can give that verdict falsely.** It sees no number in a frame. It ties each `playing` line to an output by the time at which it read the line, and counts on from there.
