@@ -104,6 +104,9 @@ That world was then run with twelve seeds for its packets. The old program broke
 A rate replaced the demand for a while: at most three of the first eight seeds, which both programs give. That was looser for the world's own seed, so the demand is back.
 The frame is one of the first after the leader's death, at an edge that a full relay turns away 30 ms before the deadline.
 
+[A trial](trials/no-fence-in-touch.patch) kept a leader from becoming fenced while the sources are in touch. The world then missed nothing, but only by a new draw, and the trial's gain was not measured.
+An unrelated mend of `OwnView` then drew it afresh again: 254 frames, with the trial or without. So it stayed a trial, and the loss at a takeover on scarce lines is not mended.
+
 ### Left
 
 - A disk that takes over 0.55 s to store a siding is [a limit](../docs/limits.md#sources-in-a-split), like any old disk.
