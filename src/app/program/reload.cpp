@@ -145,6 +145,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   }
   config_.feeds = std::move(running);
   config_.channel = fresh.channel;
+  config_.takers = fresh.takers;
   config_.keep_records = fresh.keep_records;
   config_.allowed_remote = fresh.allowed_remote;
   config_.status.checks_content = fresh.status.checks_content;
