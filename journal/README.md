@@ -220,6 +220,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 
 - [An independent check of the promises](independent-check.md)
 - [An independent check of the whole tournament](check-of-the-tournament.md)
+- [A newcomer follows the manual](newcomer-follows-the-manual.md)
 - [Promises that are new or changed since f0c82e3](promises-added.md)
 - [The round's last sweep](sweep-of-f59977b.md)
 - [The sweep after the second half of the round](sweep-of-518a7b6.md)
