@@ -358,6 +358,20 @@ TEST_F(OverThePlan, AWithdrawnRightUnderAnotherNameIsNoticed) {
   EXPECT_EQ(apply(), "  final is withdrawn from rome\n");
 }
 
+TEST_F(OverThePlan, SoIsAWithdrawnMatchThatMovesIntoAnotherRight) {
+  plan.matches.front().feeds = {"cup"};
+  plan.grant("studio", "rome", {});
+  plan.grant("cup", "rome", {kKickOff + 24h});
+  apply();
+  edit(owner, withdraw_rights, {"final", {"rome"}});
+  plan.matches.front().feeds = {"studio"};
+  EXPECT_THAT(overlay().undone, HasSubstr("final is moved by the plan"));
+  plan.matches.front() = {"final", {"cup"}, {kKickOff + 23h, kKickOff + 25h}};
+  EXPECT_THAT(overlay().undone, HasSubstr("final is moved by the plan"));
+  plan.matches.front() = {"final", {"cup"}, {kKickOff + 22h, kKickOff + 24h}};
+  EXPECT_EQ(apply(), "  final is withdrawn from rome\n");
+}
+
 TEST_F(OverThePlan, SoIsTheCopyOfAGrantThatWasWithdrawnSince) {
   edit(owner, grant_rights, {"final", {"oslo"}});
   plan.match_grants.push_back({"final", {"oslo"}});
@@ -401,6 +415,53 @@ TEST_F(OverThePlan, AThiefsAreStillUndone) {
   EXPECT_TRUE(has("rome"));
   EXPECT_FALSE(has("oslo") || has("rome", "studio", kKickOff + 5h));
   EXPECT_EQ(apply(), "");
+}
+
+class OwnersRightsReversed : public OverThePlan {
+ protected:
+  OwnersRightsReversed() {
+    edit(owner, grant_rights, {"final", {"north"}});
+    edit(owner, withdraw_rights, {"final", {"rome"}});
+    edit(thief, withdraw_rights, {"final", {"north"}});
+    edit(thief, grant_rights, {"final", {"rome"}});
+  }
+};
+
+TEST_F(OwnersRightsReversed, ReturnThoughPlansWereAppliedSince) {
+  EXPECT_EQ(apply(), "");
+  EXPECT_EQ(apply(), "");
+  undo_theft();
+  EXPECT_TRUE(has("oslo") && !has("rome"));
+  EXPECT_EQ(apply(), "  final is granted to north\n  final is withdrawn from rome\n");
+}
+
+TEST_F(OwnersRightsReversed, DoNotReturnToAMatchThatHasLeftThePlanSince) {
+  const Rights whole = plan;
+  plan.matches.clear();
+  plan.match_grants.clear();
+  apply();
+  plan.matches = whole.matches;
+  plan.match_grants = whole.match_grants;
+  apply();
+  undo_theft();
+  EXPECT_TRUE(has("rome") && !has("oslo"));
+}
+
+TEST_F(OwnersRightsReversed, DoNotReturnAfterAPlanThatWasForced) {
+  edit(thief, grant_rights, {"studio", {"rome"}});
+  propose(plan);
+  undo_theft();
+  EXPECT_TRUE(has("rome") && !has("oslo"));
+}
+
+TEST_F(OverThePlan, AThiefsGrantIsUndoneThoughItHasMovedWithAMatch) {
+  edit(thief, grant_rights, {"final", {"oslo"}});
+  edit(thief, withdraw_rights, {"studio", {"oslo"}});
+  plan.matches.front().period = {kKickOff + 24h, kKickOff + 26h};
+  apply();
+  ASSERT_TRUE(has("oslo", "cup", kKickOff + 24h));
+  undo_theft();
+  EXPECT_FALSE(has("oslo", "cup", kKickOff + 24h));
 }
 
 }  // namespace

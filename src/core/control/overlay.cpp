@@ -233,6 +233,24 @@ class Merger {
     return describe(withdrawn, "given again by the plan, though it was withdrawn from");
   }
 
+  /// The withdrawn matches that the plan moves to a feed or time that their holder has anyway.
+  [[nodiscard]] std::string describe_moved_into_reach(const Rights& table) const {
+    RightSet reached;
+    for (const Right& right : still_withdrawn_) {
+      const Rights::Match* was = running_.find_match(right.match);
+      const Rights::Match* is = table.find_match(right.match);
+      if (was == nullptr || is == nullptr) continue;
+      if (was->feeds == is->feeds && was->period == is->period) continue;
+      for (const std::string& feed : is->feeds) {
+        const bool had_it = std::ranges::count(was->feeds, feed) > 0 &&
+                            running_.leaves_some_of({feed, {right.holder}, was->own_time()});
+        if (!had_it && table.leaves_some_of({feed, {right.holder}, is->own_time()}))
+          reached.insert(right);
+      }
+    }
+    return describe(reached, "moved by the plan into another right, though it was withdrawn from");
+  }
+
  private:
   void add_granted(Rights& table) const {
     for (const auto& [holder, match, feed] : still_granted_) {
@@ -313,8 +331,13 @@ std::optional<Overlay> lay_over(const Rights& plan, const DecisionLog& log,
   const Merger merger(plan, log.facts(), *last);
   Overlay overlay{merger.table(), merger.describe_kept()};
   overlay.undone = merger.describe_given_back(overlay.table, withdrawn_since_plan(log)) +
+                   merger.describe_moved_into_reach(overlay.table) +
                    describe_undone_memberships(table_in(*last).value(), merger.running(), plan);
   return overlay;
+}
+
+FactMap table_under_next_plan(const FactMap& running, const FactMap& last, const Rights& next) {
+  return facts_of(Merger(next, running, last).table());
 }
 
 std::vector<Edit> edits_for_plan(const FactMap& facts, const FiledTable& plan,

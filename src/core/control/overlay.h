@@ -25,6 +25,9 @@ struct Overlay {
 std::optional<Overlay> lay_over(const Rights& plan, const DecisionLog& log,
                                 const RightsFile& last_signed);
 
+/// The facts of Overlay::table, if `running` were in force and `last` were its plan.
+FactMap table_under_next_plan(const FactMap& running, const FactMap& last, const Rights& next);
+
 /// Puts `table` into force, which is `plan` or its Overlay's, and notes what the plan itself says.
 std::vector<Edit> edits_for_plan(const FactMap& facts, const FiledTable& plan, const Rights& table);
 

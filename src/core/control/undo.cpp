@@ -130,6 +130,13 @@ class Undoing {
     });
   }
 
+  /// But for the author, the table would be `without` and not `table`.
+  void restate_table(const FactMap& table, const FactMap& without) {
+    keep_table(table, table);
+    for (const Edit& edit : table.edits_towards(without, fact::kTable))
+      note_authors(edit.key, items_of(edit), items_in(table, edit.key));
+  }
+
   [[nodiscard]] FactMap applied_to(FactMap facts) const {
     for (const auto& [key, earlier] : earlier_) {
       if (earlier.empty() || is_kept(key)) continue;
@@ -166,10 +173,35 @@ bool is_by(const std::string& author, const SignedEntry& entry) {
   return (signer && signer->name == author) || (is_operator(author) && entry.signed_by() == author);
 }
 
+/// The last plan, and the last that is not to be undone.
+struct LastPlans {
+  FactMap any;
+  FactMap kept;
+};
+
+/// What an `apply` would have put into force but for the work that is being undone. Nothing if it
+/// laid nothing over its plan, as with --force.
+std::optional<FactMap> applied_without(const Undoing& undoing, const LastPlans& last,
+                                       const FactMap& before, const FactMap& after) {
+  const std::optional<FactMap> noted = noted_plan_in(after);
+  const FactMap undone = undoing.applied_to(before);
+  if (!noted || !table_in(before) || !table_in(undone)) return std::nullopt;
+  FactMap planned = after;
+  planned.apply(after.edits_towards(*noted, fact::kGrants));
+  const std::optional<Rights> plan = table_in(planned);
+  if (!plan ||
+      !after.edits_towards(table_under_next_plan(before, last.any, *plan), fact::kGrants).empty())
+    return std::nullopt;
+  return table_under_next_plan(undone, last.kept, *plan);
+}
+
 void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& entry,
-                const FactMap& before, const FactMap& after) {
+                const FactMap& before, const FactMap& after, const LastPlans& last) {
   const Change change = unpack<Change>(entry.change).value_or(Change{});
   const bool is_authors = is_by(author, entry);
+  const bool is_plan = std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0;
+  const std::optional<FactMap> without =
+      is_plan && !is_authors ? applied_without(undoing, last, before, after) : std::nullopt;
   for (const Edit& edit : before.edits_towards(after)) {
     if (is_authors) {
       undoing.note_authors(edit.key, items_in(before, edit.key), items_of(edit));
@@ -184,7 +216,9 @@ void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& 
   }
   if (!file_in(change).empty()) {
     undoing.keep_table(after, after);
-  } else if (std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0) {
+  } else if (without) {
+    undoing.restate_table(after, *without);
+  } else if (is_plan) {
     undoing.keep_table(after, noted_plan_in(after).value_or(after));
   }
 }
@@ -206,11 +240,16 @@ Change change_to_undo(const DecisionLog& log, const Credentials& ours, const std
   }
   DecisionLog replayed(ours, rules_of_decisions());
   Undoing undoing;
+  LastPlans last;
+  const std::string plan_key(fact::kPlan);
   for (const SignedEntry& entry : log.entries()) {
     const bool counts = entry.position().index >= since;
     const FactMap before = counts ? replayed.facts() : FactMap{};
     replayed.merge({&entry, 1});
-    if (counts) note_entry(undoing, author, entry, before, replayed.facts());
+    if (counts) note_entry(undoing, author, entry, before, replayed.facts(), last);
+    if (replayed.facts().edit_to_keep(plan_key) == last.any.edit_to_keep(plan_key)) continue;
+    last.any = noted_plan_in(replayed.facts()).value_or(replayed.facts());
+    if (!counts || !is_by(author, entry)) last.kept = last.any;
   }
   const FactMap wanted = undoing.applied_to(log.facts());
   Change change{.summary = fmt::format("what {} changed from entry {} on is undone", author, since),
