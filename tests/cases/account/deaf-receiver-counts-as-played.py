@@ -43,7 +43,10 @@ begins, ends = int(zero) + 4, int(zero) + 27
 played, missed, unknown = row["frames_played"], row["frames_missed"], round(FPS * row["unknown_seconds"])
 warnings = [line for line in log("rome") if line["event"].startswith("output_") and line["level"] != "info"]
 is_lost = "answers" in sys.argv or made - had > 300
+# A receiver that is cut off both ways is dropped after 5 s, and the rest is known to be missed.
+is_known = not CONTROL or unknown <= FPS * 7
 # A receiver is back within 3 s, and the span's ends lie within a frame or two.
-verdict(is_lost and 300 < made - played <= FPS * (15 + 3) and played <= had + 3 and missed <= made - had + 3 and abs(played + missed + unknown - made) <= 3,
+verdict(is_lost and is_known and 300 < made - played <= FPS * (15 + 3) and played <= had + 3 and missed <= made - had + 3
+        and abs(played + missed + unknown - made) <= 3,
         f"the decoder got {had} of {made} frames; the report has {played} played, {missed} missed, {unknown} unknown and "
         f"{row['unrecorded_seconds']} s unrecorded; the edge logged {len(warnings)} warnings of its output")

@@ -73,6 +73,8 @@ expect([rows[site].get("played_means") for site in ("tv2", "rai", "hub")] == ["s
 expect(all(row["unrecorded_seconds"] < 0.5 for row in rows.values()), f"unrecorded: { {site: row['unrecorded_seconds'] for site, row in rows.items()} }")
 expect(report("hub").keys() == rows.keys(), "the edge's own record lacks a taker")
 expect(rows["hub"]["frames_missed"] < 30 and rows["zdf"]["frames_missed"] < 30, said)
+# Once a silent receiver is dropped, after 5 s, the rest of the cut is known to be missed.
+expect(all(row["unknown_seconds"] <= 7 for row in rows.values()), said)
 # The span's ends lie within a frame or two.
 verdict(all(had - 60 <= played <= had + 3 and missed <= made - had + 3 and (site == "zdf" or abs(played + missed + unknown - made) <= 3)
             for site, (had, made, played, missed, unknown) in counts.items()), said)
