@@ -1,6 +1,7 @@
-# Two ways to shorten a build that starts from nothing. The sanitized presets turn them on. They
-# are off by default, since they hide a missing #include, defeat ccache, and slow a small rebuild.
-# journal/steady-clock.md has what each gains.
+# Two ways to shorten a build that starts from nothing. On ten sanitized files, the first takes
+# 74 s down to 58 s, and the second that to 32 s. They are off by default, since they hide a missing
+# #include, defeat ccache, and slow a small rebuild. Turn them on for a whole build with no cache,
+# as the sanitized presets do. See journal/steady-clock.md.
 option(LOCKSTEP_PRECOMPILE "Compile the common outside headers once" OFF)
 option(LOCKSTEP_UNITY "Compile several of a folder's files as one" OFF)
 
