@@ -22,7 +22,7 @@ One source, two relays and three edges ran on loopback. No media ran: `lockstep 
 
 ### The two faults
 
-Each mend has tests in `OverThePlan` or `OwnersRightsReversed`, and made its trial on real processes come out right. They were written after the freeze, and are not in 12c30db0.
+Each mend has tests in `OverThePlan` or `OwnersRightsReversed`, and made its trial on real processes come out right. They were written after the freeze, and landed just after 12c30db0.
 
 **The moved match.** The search for a withdrawn right that returns gives both tables the new plan's matches, so that a move is no gain. That also hides a move into another right.
 The mend asks, for each withdrawn match that moves, whether its holder reaches a feed of it that it did not reach before. If so, `apply` stops.

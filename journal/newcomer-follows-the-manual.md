@@ -38,7 +38,7 @@ The manual gives its hubs a channel one page before their first taker, so its te
 **A wrong cause.** With the leader dead, the standby was stopped and started five times. In three, an edge logged the second feed's stall as `gave way to other feeds`, though the feeds took under 3% of the stated uplink.
 Once the report gave that cause to a gap of 29 frames. It was not traced, and is in the known issues.
 
-The status also says `2 sources is given a damaged stream`.
+The status also says `2 sources is given a damaged stream`, which is now mended.
 
 ## A standby's restart on a short loop
 

@@ -178,8 +178,9 @@ std::vector<Finding> judge(const NodeView& node, const NodeStatus& own, bool is_
   if (summary.role == Role::kSource && summary.state == NodeState::kNoInput) return findings;
 
   if (!summary.input_faults.empty()) {
-    findings.push_back({kWarning, " is given a damaged stream (" + summary.input_faults +
-                                      "): check the encoder and its link"});
+    const std::string given =
+        " given a damaged stream (" + summary.input_faults + "): check the encoder and its link";
+    findings.push_back({kWarning, " is" + given, " are" + given});
   }
   judge_losses(node.tally, node.delivers(), findings);
   if (own.date && summary.key_expires > UtcTime{} && summary.key_expires < *own.date + kKeyNotice) {
