@@ -94,6 +94,8 @@ In 91000035 the leader dies and returns, and its successor is cut off a second l
 - **Every vote for a source that is apart was to be provisional.** By reading, an upgraded leader, which always starts apart, would then have outrun the lease that it inherits. It was not built.
 - **A vote erased the time of leading**, by assigning the whole record. The new random test found that in its first run.
 - **The horizon moved back when a source learnt a roll from the other**, in one world of 800. That roll ended its author's fence, and the voters that were left knew nothing of the author's last lease. Only a proposed roll had kept the horizon. The fault needs no restart's exception.
+- **The two changes together moved the horizon to the present.** A roll that was agreed while the leader lacked the lease set the horizon to that moment. A provisional vote for a first roll with no seats is such an agreement.
+  A cold successor then waited 10 s for repeats from there, and not from the last frame: 7.8 s longer in the one seed that was traced. `ASourcesCopyWithoutAnEncoderDarkensNobody` failed in three of its five seeds. The agreement now waits for the lease or a firm vote, and both rolls bind until then.
 - **The first script for real processes passed with the old program.** Edges open a feed about 5 s before their match, and its relay took the feed from the start. Either gives the roll seats.
 
 ### A test that passed by luck

@@ -210,8 +210,10 @@ void Lease::review_agreement(LocalTime now) {
     return one.id() == self_ || revoked_.contains(one.id()) ||
            (vote != sources_.end() && vote->second.ballot.roll >= papers_.version());
   });
-  if (!is_agreed) return;
-  least_horizon_ = horizon(now).value_or(now);
+  const std::optional<LocalTime> since = horizon(now);
+  // A provisional vote will soon give the true horizon, which may be long before now.
+  if (!is_agreed || (!since && is_meeting(now))) return;
+  least_horizon_ = since.value_or(now);
   papers_.previous.reset();
 }
 

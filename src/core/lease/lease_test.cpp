@@ -355,6 +355,28 @@ TEST(Lease, ARollWhoseAuthorLostTheLeadAtOnceStillReachesEveryNode) {
   EXPECT_EQ(set.nodes[0].papers.version(), roll.version);
 }
 
+TEST(Lease, ARollAgreedByAProvisionalVoteLeavesTheHorizonAtTheLastSigning) {
+  LeasePapers papers;
+  const LeaseVoter voter(papers, Role::kSource, LocalTime{});
+  Lease lease(id_of(1), papers, voter, LocalTime{});
+  lease.propose(LocalTime{10s},
+                {.body = {.version = 1, .sources = {{.name = name_of(0)}, {.name = name_of(1)}}}});
+  const LocalTime signed_at{2s};
+  const auto answer = [&](LocalTime now, bool is_provisional) {
+    const Call call = lease.call(now, 1, FeedTime{now.time_since_epoch()});
+    lease.count(now, id_of(0), Role::kSource,
+                {.epoch = call.epoch,
+                 .time = call.time,
+                 .begins_in = time_until(now, signed_at),
+                 .roll = 1,
+                 .is_provisional = is_provisional});
+    return lease.horizon(now);
+  };
+  EXPECT_EQ(answer(LocalTime{10100ms}, true), std::nullopt);
+  EXPECT_EQ(answer(LocalTime{10600ms}, false), signed_at);
+  EXPECT_FALSE(papers.previous);
+}
+
 TEST(Lease, ARestartedSourceWaitsOutAVoteThatItMayHaveCastOnTheOtherSideOfASplit) {
   LeasePapers papers;
   LeaseVoter voter(papers, Role::kSource, LocalTime{});
