@@ -14,7 +14,7 @@ from tests.rig.loopback.clips import looped
 from tests.rig.loopback.desk import apply, date, deploy, done, file, log, run, start
 from tests.rig.loopback.encoders import play, rtp, udp
 from tests.rig.loopback.sandbox import sh, spawn
-from tests.rig.loopback.successors import must_upgrade, running
+from tests.rig.loopback.successors import has_ended, must_upgrade, running
 from tests.rig.threads import in_background
 
 
@@ -82,8 +82,9 @@ require(not alarms, f"after `end`, with the encoder still running: {alarms}")
 
 await_that("the relays had closed the coming match's feed",
            lambda: [node["state"] for node in status("late").get("nodes", []) if node["role"] == "relay"] == ["left", "left"], 120)
-os.kill(running("source")[0], signal.SIGKILL)
-await_that("the source had gone", lambda: not running("source"))
+source = running("source")[0]
+os.kill(source, signal.SIGKILL)
+await_that("the source had gone", lambda: has_ended(source))
 start("source")
 await_that("the coming match's feed was off air", lambda: status("late")["state"] == "off_air")
 late = status("late")

@@ -26,6 +26,15 @@ def running(name: str) -> list[int]:
     return list(filter(runs, dict.fromkeys(processes(name))))
 
 
+def has_ended(pid: int) -> bool:
+    """A killed process leaves `running` with its first thread, but holds its ports until its last one has ended."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+    return "State:\tZ" in status and "Threads:\t1\n" in status
+
+
 @atexit.register
 def _end_successors() -> None:
     for log in Path(DIR).glob("*.log"):
