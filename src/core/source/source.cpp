@@ -476,7 +476,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .alone_has_pictures =
            alone_has_pictures(now) ||
            (offers_slate && feeds_slate() == SlateState::kNoClip && feed.beacon().lacks_pictures),
-       .could_mend_loss = could_mend_leaders_loss(now),
+       // A leader that holds the slate airs no input. It would also outrank this source's first
+       // beacon and take the lead back, again and again.
+       .could_mend_loss = feeds_slate() != SlateState::kHeld && could_mend_leaders_loss(now),
        .alone_holds_slate = is_slate_held() && offers_slate && feed.beacon().slate_by &&
                             std::is_gt(rank_beside(now, feed.beacon()))});
 }
