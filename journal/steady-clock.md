@@ -181,3 +181,12 @@ The stalls took all eight for about 25 ms in 110.
 | 4 | with feeds' jobs and sending on threads | none | 1,093 passed and 6 were skipped |
 
 Five passes in a row were wanted, two of them under stalls. There was time for these three, and no pass on the threads had added stalls, but for `pair.*`.
+
+## Passes under stalls, beside other work
+
+At `166fbaf2` all tests in real time, of the three builds, ran on 26 processors that all stalled for 25 ms about twice a second. Builds and simulations kept the load at 80 to 110.
+The first pass was green: 2,602 tests in 17.4 minutes. In the second, `wall.Guide` failed, since an edge woke too late for one frame, and the passes were ended there.
+Its nodes run at normal priority, and a lane's clock does not stop for other programs. That is the likely cause, and was not proved.
+
+Later, `fleet/hosts-are-reached.py` missed one frame at each edge in an upgrade: once while another program stalled its processors for up to 136 ms, and in 1 of 15 runs under `lane --stalls`. The cause is not known.
+So five passes in a row have not been shown.
