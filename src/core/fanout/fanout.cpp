@@ -227,6 +227,9 @@ bool Fanout::is_dead_end(LocalTime now) const {
   const auto [began, ended] = context_.freeze;
   if (now < ended + std::min(ended - began, kLongestThaw)) return true;
   if (std::ranges::any_of(seats_, &Seating::starves_first_copy)) return true;
+  // A source would otherwise give every feed's seat to its nearest relay, however full that is.
+  if (context_.role == Role::kRelay && std::ranges::all_of(seats_, &Seating::is_crowded_out))
+    return true;
   return std::ranges::all_of(seats_, &Seating::is_empty) &&
          (keeps_relay_waiting_ || !watchers_.is_counted_on(now, context_.links));
 }

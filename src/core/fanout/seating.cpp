@@ -32,6 +32,9 @@ constexpr Duration kRush = 2s;
 constexpr size_t kGuestsOfAFullLine = 100;
 /// The load at which a processor has no room left for a dead relay's children.
 constexpr double kBusyProcessor = 0.6;
+/// In relays' copies: after a takeover, the next relay has a backlog to catch up, and its edges ask
+/// here meanwhile. See journal/full-relays-and-first-copies.md.
+constexpr double kCopiesToPassOn = 3;
 
 using Place = Child::Place;
 
@@ -265,6 +268,11 @@ bool Seating::keeps_relay_waiting() const {
     return child.role() == Role::kRelay && child.is_waiting(seated_at_) &&
            (child.is_subscribed() || (has_no_seat && asks_in_need));
   });
+}
+
+bool Seating::is_crowded_out() const {
+  return context_.shares_datagrams && given_ && !given_->is_processors &&
+         ceilings().unclaimed < kCopiesToPassOn * bps_for(Role::kRelay);
 }
 
 std::optional<std::uint32_t> Seating::room_for_orphans() const {

@@ -17,8 +17,8 @@
 // further copies, or it would starve the feeds that it leads for children who have another way.
 //
 // A relay holds its seat by delivering. One whose own orders show that the feed does not get
-// through to it, or which says that it passes the feed on to nobody, goes to the back of the
-// queue, behind any relay that merely asks. Nobody else's word can unseat it.
+// through to it, or which says that it passes the feed on to nobody or has no room to, goes to the
+// back of the queue, behind any relay that merely asks. Nobody else's word can unseat it.
 //
 // A relay that falls silent may be dead, or may only have stalled, and waiting to learn which costs
 // frames. So its seat is lent at once to a relay that needs it, and is given back if it soon
@@ -154,6 +154,9 @@ class Seating {
   [[nodiscard]] bool starves_first_copy() const {
     return first_copy_ && given_ && given_->has_overflowed && !fits_well();
   }
+  /// Whether other feeds leave too little of the line to pass this one on to relays that are
+  /// behind.
+  [[nodiscard]] bool is_crowded_out() const;
   /// Whether some needed copy does not fit.
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
   /// What each subscriber has of the line when all have a keyframe to take.
