@@ -16,6 +16,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Thin lines in heavy jitter](clumps.md)
 - [Spares, dead ends and full processors](scarce-servers.md)
 - [Silent relays, lasting shortages and sags](seats.md)
+- [A full relay that takes every first copy](full-relays-and-first-copies.md)
 - [Few relays for each feed](short-lists.md)
 - [The wait for an election, and lines that sag](elections-and-sags.md)
 

@@ -108,6 +108,7 @@ The frame is one of the first after the leader's death, at an edge that a full r
 
 [A trial](trials/no-fence-in-touch.patch) kept a leader from becoming fenced while the sources are in touch. The world then missed nothing, but only by a new draw, and the trial's gain was not measured.
 An unrelated mend of `OwnView` then drew it afresh again: 254 frames, with the trial or without. So it stayed a trial, and the loss at a takeover on scarce lines is not mended.
+Its main cause was [found later](full-relays-and-first-copies.md).
 
 ### Left
 
