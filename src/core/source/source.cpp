@@ -476,9 +476,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
        .alone_has_pictures =
            alone_has_pictures(now) ||
            (offers_slate && feeds_slate() == SlateState::kNoClip && feed.beacon().lacks_pictures),
-       // A leader that holds the slate airs no input. It would also outrank this source's first
-       // beacon and take the lead back, again and again.
-       .could_mend_loss = feeds_slate() != SlateState::kHeld && could_mend_leaders_loss(now),
+       // A leader that is still fenced would move above us each time that we took over. Its fence
+       // ends once we have followed it for a moment.
+       .could_mend_loss = could_mend_leaders_loss(now) && feed.beacon().leave != Leave::kFenced,
        .alone_holds_slate = is_slate_held() && offers_slate && feed.beacon().slate_by &&
                             std::is_gt(rank_beside(now, feed.beacon()))});
 }
