@@ -211,6 +211,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The floor as a figure of the lab](floor-in-the-lab.md)
 - [One rig, and a net in CI](one-rig.md)
 - [Tests of real processes on a machine that stalls](stalls-in-tests.md)
+- [Breaches on a machine that stalls, and a duel of the sources](breaches-under-stalls.md)
 - [Tests that failed now and then](flaky-tests.md)
 - [The code against the manuals of what it uses](assumptions.md)
 - [An expected failure names its breach](expected-failures.md)

@@ -38,7 +38,7 @@ Most outlast a change of state, and to clear them there would change what some w
 | `is_rival_better_`, `deferred_to_` | a conflict sets them in a follower too |
 
 `yield` sets `must_move_above` and leaves `is_rival_better_` as the last conflict left it, however long ago. By reading, a leader that holds the slate without input could then wait
-for input before it opens its epoch. No world has been found that shows it, and it is left as it was.
+for input before it opens its epoch. No world has been found that shows it, and it is left as it was. A later check [found it harmless](breaches-under-stalls.md#two-suspicions-about-yield) in its worlds.
 
 ## The other source's input as one more leg
 

@@ -164,3 +164,4 @@ If it is sure of the wrong output, the later frames of that epoch get other numb
 
 3,218 frames at 50 fps are 64 s, which would fit one such slip that lasted from the start to the end. That makes the lab the likelier cause, but does not show that its lines were late in that run.
 Nor does it explain `late` or the missed frames, which are not judged by log lines. Whether the changes since `d7c93e98` bear stalls worse is not known. Nothing was mended: the lab would have to place a line by the node's own stamp.
+A later check [made these verdicts come again, and traced them](breaches-under-stalls.md).
