@@ -46,9 +46,21 @@ All runs are here, in order. `166fbaf2` is the program as the check began, and t
 | `upgrade` from 0.4.0, seed 2, 6 feeds | `2aec904e` | 0 of 57,125 | Nothing |
 | chaos, seed 1104, SRT in, 4 Mbps | `2aec904e` | 0 of 36,474 | The false gap. In 4 s of stalls of up to 88 ms, 27 frames left late at all sites alike, and viewers lacked some |
 | two encoders, seed 1103 again | `331693ad` | 6,217 of 262,695; 25 | The pause. RTP now goes forward in two jumps. The audit still objects to the second, and to the stamp's shift at that cut; the manual allows both |
+| live H.264, seed 1105, 4 Mbps | `4eb53047` | 268 of 214,244; 21 | A starved leader cost one edge 31 frames, and a split's end another 55. One HLS part had two names, probably as the manual allows for raw UDP. Viewers lacked frames in stalls |
 
 A throwaway script also gave four sets 436 random steps: `grant`, `withdraw`, `apply` of a plan with one right changed, and a host's loss of its disk.
 After each, the decoders that played were those that a model of [rights over the plan](../docs/feeds.md#rights-over-the-plan) named.
+
+## The second pass
+
+`tests/audit/all FOLDER 1201` ran once on `12c30db0`, and took 25 minutes. [The results](../docs/results.md#the-audit-from-outside) have each run. The lease of a feed that nobody has taken held with relays and without.
+Takers whose answers were lost were billed rightly in `faults`, and no `apply` changed a right that a command had given or taken.
+
+These came after the code was frozen, and so have no case.
+
+- In `pile-up` one hub of a taker was frozen for 4 s and then restarted, while its other hub was dead. The taker lacked 264 frames there. Its statement lists one gap of 199 frames, and inside that span 134 more, all as `this host woke too late`. A freeze of a lone hub, with or without a restart or a choice of languages, was billed rightly by this program and by `166fbaf2`. So it takes more, and the cause is not known.
+- In chaos, about 45 frames fell due within 25 ms, and twelve writes at several edges were up to 9.1 ms late. No edge that was looked at logged `late`, and the audit's timers saw no stall.
+- The wall's false alarm, the report's five frames, `/health` and the jump in the RTP sequence were not traced.
 
 ## Can the new checks fail?
 
