@@ -120,3 +120,17 @@ Its main cause was [found later](full-relays-and-first-copies.md).
 
 "The input broke while the other source was out of touch" was logged whenever the leader left its epoch at a break that the other source had not filled. After a new sender the two have no stream in common yet, so neither lends.
 The new epoch is right, since the standby's spares may differ. The line now says only what the leader knows: that the other source did not fill the break.
+
+## The open simulations
+
+These counts moved between `166fbaf2` and the release, with all of its mends together. Most are other draws of the packets, and only the first was looked into.
+
+| simulation | before | after |
+| --- | --- | --- |
+| `either-source` 9003 | 11 missed | **4,680**: 78 at each edge, when the leader freezes 0.5 s after the other source has thawed. That fits the 0.55 s of provisional votes, but was not traced |
+| `early-with-fields-on-legs` | 138 missed | 498, and 3 slow recoveries. It is 186 without the wait for a leader's fence to end |
+| lagging `splits` 5000057; 5100015 | none | 256; 20 missed |
+| `plan-on-a-full-uplink` | none | 2 `control_ignored` |
+| `feeds` 8 | none | 6 flooded |
+| `feeds` 9500031; 31600019 | 101; 3,483 missed | none; 171 |
+| `mixed` 1210 | 1 missed | none |
