@@ -173,7 +173,8 @@ Runs dated(const Runs& numbers, const Spans& whole, const Spans& made, double sp
 
 /// What one unbroken stall cost. `numbers` are those that the edge skipped in it, and `next` is the
 /// run that it played afterwards, if any. A longer latency stalls an edge too, but the frames of
-/// that time are then `played` later.
+/// that time are then `played` later. Earlier gaps have the frames before `counted_until`: late
+/// frames break a stall into pieces, and one gap can reach over them all.
 ///
 /// The numbers are the count if one source numbered every frame and the edge heard of them. They
 /// are too few if the edge never came back or no source was there, and a new source's go by the
@@ -181,7 +182,7 @@ Runs dated(const Runs& numbers, const Spans& whole, const Spans& made, double sp
 /// were made, as closely as the pace is known, or else that time is the count. Where nobody saw
 /// that frames were made in it, it is added to `doubtful` instead.
 Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& played,
-             const Pace& pace, const Air& air, Spans& doubtful) {
+             UtcTime counted_until, const Pace& pace, const Air& air, Spans& doubtful) {
   // The frame that opens a stream may have no length, and gives no pace to count by.
   if (pace.frame < kShortestFrame) return numbers;
   const Run& first = stalls.front().run;
@@ -190,7 +191,8 @@ Runs cost_of(Stalls stalls, const Runs& numbers, const Run* next, const Spans& p
   const Spans pauses = heard_pauses - air.outlasted(heard_pauses);
   // Numbers for a pause whose end the edge did not hear come only once it plays again.
   const Spans idle = next != nullptr ? pauses - air.disproved(pauses) : pauses;
-  const Spans made = whole - idle - air.no_input - air.off_air - air.unknown - played;
+  const Spans made = whole - idle - air.no_input - air.off_air - air.unknown - played -
+                     Span{kAllTime.from, counted_until};
   const double frame = to_seconds(pace.frame);
   double numbered = 0;
   bool has_new_source = next != nullptr && next->epoch != first.epoch;
@@ -243,6 +245,7 @@ Runs with_costs(const Coverage& frames, Stalls stalls, const FeedRecord& feed, c
   const Spans played = spans_of(frames.played);
   Runs gaps;
   auto gap = frames.gaps.begin();
+  UtcTime counted_until = kAllTime.from;
   while (!stalls.empty()) {
     Span span = stalls.front().run.span;
     size_t count = 1;
@@ -260,7 +263,9 @@ Runs with_costs(const Coverage& frames, Stalls stalls, const FeedRecord& feed, c
     const Run* next_run = next != frames.played.end() ? &*next : nullptr;
     const Pace pace = pace_of(stalls.front(), frames.played, next, feed);
     numbers = with_dropout_joined(std::move(numbers), pace.frame, span.length());
-    append(gaps, cost_of(stalls.first(count), numbers, next_run, played, pace, air, doubtful));
+    append(gaps, cost_of(stalls.first(count), numbers, next_run, played, counted_until, pace, air,
+                         doubtful));
+    for (const Run& one : numbers) counted_until = std::max(counted_until, one.span.to);
     stalls = stalls.subspan(count);
   }
   gaps.insert(gaps.end(), gap, frames.gaps.end());

@@ -736,6 +736,36 @@ TEST_F(OwnEntriesTest, FramesThatOutputsWroteLateAreNeitherPlayedNorMissed) {
   }
 }
 
+TEST_F(OwnEntriesTest, AFreezeWhoseLateFramesBreakUpItsStallIsCountedOnce) {
+  outputs_ = {{.output = "good", .late_frame = LateFrame::kIsStamped}};
+  tell_on_air(0s, 20s);
+  play(500);
+  // The host thaws after 4 s. It has the first second's frames, and some of the next second's.
+  for (FrameNumber index = 0; index < 100; ++index) {
+    if (index >= 50 && index % 5 < 2) continue;
+    const Duration at = elapsed_ + (kSpan * static_cast<int>(index));
+    const Frame frame{.epoch = 7,
+                      .number = next_ + index,
+                      .capture = FeedTime{at},
+                      .capture_utc = kKickOff + at,
+                      .traits = {.span = kSpan}};
+    own_entries_.observe_late_frame(frame);
+    outputs_[0].frames.push_back({label_of(frame), false});
+  }
+  elapsed_ += 4s;
+  stall("this host woke too late");
+  pass(100ms);
+  report_gap(205, "this host woke too late");
+  next_ += 205;
+  // It stops before any receiver has taken another frame.
+  outputs_[0].output = "bad";
+  play(5);
+  EXPECT_EQ(missed(), 210U);
+  const Runs gaps = losses();
+  for (size_t index = 1; index < gaps.size(); ++index)
+    EXPECT_GE(gaps[index].span.from, gaps[index - 1].span.to);
+}
+
 TEST_F(OwnEntriesTest, ThePauseBeforeASlateIsNoPartOfTheMatch) {
   play(400);
   pass(300ms);
