@@ -58,7 +58,7 @@ Takers whose answers were lost were billed rightly in `faults`, and no `apply` c
 
 These came after the code was frozen, and so have no case.
 
-- In `pile-up` one hub of a taker was frozen for 4 s and then restarted, while its other hub was dead. The taker lacked 264 frames there. Its statement lists one gap of 199 frames, and inside that span 134 more, all as `this host woke too late`. A freeze of a lone hub, with or without a restart or a choice of languages, was billed rightly by this program and by `166fbaf2`. So it takes more, and the cause is not known.
+- In `pile-up` one hub of a taker was frozen for 4 s and then restarted, while its other hub was dead. The taker lacked 264 frames there. Its statement lists one gap of 199 frames, and inside that span 134 more, all as `this host woke too late`. A freeze of a lone hub, with or without a restart or a choice of languages, was billed rightly by this program and by `166fbaf2`. So it takes more. It was [traced and mended](statements.md#a-freeze-counted-twice) afterwards.
 - In chaos, about 45 frames fell due within 25 ms, and twelve writes at several edges were up to 9.1 ms late. No edge that was looked at logged `late`, and the audit's timers saw no stall.
 - The wall's false alarm, the report's five frames, `/health` and the jump in the RTP sequence were not traced.
 

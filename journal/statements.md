@@ -100,6 +100,25 @@ On a machine that stalled, `statement-says-whose-fault` then failed 7 runs of 8.
 
 `RandomOutputs` has both triggers: 300 more seeds with silences, and the site's missed frames in all 1,400.
 
+## A freeze counted twice
+
+An independent check froze a hub for 4 s and restarted it as it thawed. Its taker was billed 134 of the missed frames twice.
+
+A hub that thaws releases some frames late and never gets the others. Since late frames wait for the outputs' word, each of them breaks the taker's stall, so the record has many short stalls. If no output takes the late frames, all the numbers join in one gap.
+The account gave that gap to the first stall. The others then had no numbers, and where the taker played nothing more before the restart, they were counted again by their time.
+
+Now a stall's cost leaves out the time that the numbers of earlier stalls cover. The mend is in the account, so records that are already stored are counted rightly too.
+The first guess was that the hub recorded the frames twice, by its `gap` and its `output_gap`. It records each number once.
+
+| | before | now |
+| --- | --- | --- |
+| `AFreezeWhoseLateFramesBreakUpItsStallIsCountedOnce`, in virtual time, 210 frames lacking | 333 missed | 210 |
+| `pile-up`, seed 1201, one run each: the freeze in two takers' statements | 199 + 134, and 245 + 134 | 185 and 246, with no gap inside them |
+
+The first run's records were not kept, so the cause was found by reading and shown by the unit test.
+The second run shared its cores with compilers. Its reports and statements were right, but it broke the window, the skew and 99.9% as the host stalled. One cue also had two HLS tags whose dates were 1 ms apart, which was not traced.
+Under that load `taker-without-an-edge` failed one run of three, with every taker's figures within their bounds. By elimination the hub's own row had 30 missed frames or more. The last run's record gave the same report with and without the mend.
+
 ## The signature
 
 | option | for | against |
