@@ -100,3 +100,72 @@ A stall costs Lockstep frames and SRT hardly any, since an edge skips a frame th
 | 205 | 307 | 986; 21 | 3.32 | 9.6 | 1,587 | none |
 
 The lab fell behind in all five. It [can give such verdicts falsely](where-the-time-goes.md#one-run-with-name_reused) when it reads logs late, but that was not shown for these runs. None had `corrupt`, `partial` or `repeated`, which go by the frames' bytes.
+An independent check then [provoked them again](breaches-under-stalls.md). There `name_reused` and `out_of_order` were the lab's mistakes, and `late` and `two_leaders` were true.
+
+## The last series
+
+At `12c30db0`, with seeds 301 to 303. The processors waited for their host for 11 s a turn at most. A few mends came after this commit, and were not timed.
+To save time, `tournament --seconds 130`, `tight` and the upgrades ran at the same time, on 11, 10 and 11 cores. The rest had the machine to themselves.
+
+Each role has its hungriest node's share of a core in %, its busiest thread's, and its MB. No run had a breach but 0.4.0's `missed` in `package`, and no frame was excused.
+
+| scenario | build | seed | missed | skew, ms | wire | source | relay | edge | stalls |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `tournament`, of 468,000 | 0.4.0 | 301 | 0 | 5.5 | 1.20 | 9.9, 9, 36 | 13.4, 13, 29 | 4.4, 4, 30 | 0 |
+| | | 302 | 0 | 2.9 | 1.21 | 9.5, 9, 37 | 13.2, 13, 28 | 4.3, 4, 31 | 2 |
+| | | 303 | 0 | 2.6 | 1.21 | 9.1, 8, 36 | 12.4, 12, 29 | 3.9, 3, 31 | 0 |
+| | new | 301 | 0 | 3.1 | 1.20 | 9.6, 9, 48 | 12.4, 12, 38 | 4.0, 3, 41 | 0 |
+| | | 302 | 0 | 3.1 | 1.21 | 9.8, 9, 48 | 12.5, 12, 39 | 4.3, 4, 41 | 0 |
+| | | 303 | 0 | 5.8 | 1.21 | 9.8, 9, 48 | 12.7, 13, 40 | 4.0, 3, 42 | 4 |
+| `tight`, of 432,000 | 0.4.0 | 301 | 6 | 4.9 | 1.82 | 12.5, 11, 35 | 28.8, 29, 28 | 4.9, 4, 28 | 0 |
+| | | 302 | 6 | 4.7 | 1.74 | 11.7, 11, 34 | 27.1, 27, 28 | 4.7, 4, 28 | 0 |
+| | | 303 | 1 | 5.1 | 1.68 | 10.8, 10, 34 | 25.3, 25, 28 | 4.1, 4, 28 | 2 |
+| | new | 301 | 0 | 4.7 | 1.85 | 11.7, 11, 46 | 25.6, 25, 40 | 4.3, 4, 38 | 0 |
+| | | 302 | 4 | 3.2 | 1.72 | 11.9, 11, 46 | 26.2, 26, 39 | 4.6, 4, 38 | 0 |
+| | | 303 | 4 | 3.6 | 1.65 | 11.6, 11, 46 | 23.3, 23, 40 | 4.4, 4, 38 | 0 |
+| `package`, of 317,400 | 0.4.0 | 301 | 113,000 | 5.3 | 1.55 | 112, 85, 635 | 51, 50, 94 | 46, 41, 139 | 0 |
+| | | 302 | 114,618 | 2.6 | 1.61 | 113, 87, 744 | 52, 51, 136 | 43, 40, 164 | 0 |
+| | | 303 | 149,839 | 5.7 | 1.32 | 126, 92, 1,455 | 54, 53, 146 | 44, 40, 173 | 0 |
+| | new | 301 | 0 | 3.0 | 3.31 | 174, 51, 1,247 | 57, 42, 471 | 72, 44, 637 | 0 |
+| | | 302 | 0 | 2.1 | 3.36 | 172, 51, 1,190 | 54, 42, 456 | 73, 43, 628 | 0 |
+| | | 303 | 0 | 2.1 | 3.33 | 169, 50, 1,207 | 50, 43, 423 | 72, 44, 628 | 0 |
+
+In the new build's `package` the busiest relay sent 903, 834 and 824 Mbps.
+
+| upgrade: feeds | to | seed | missed | edges that refused | stalls | also |
+| --- | --- | --- | --- | --- | --- | --- |
+| 18, of 173,712 frames | 0.4.0 | 301, 302 | none | 0 | 0 | |
+| | | 303 | 253 in the edges' turn, and 321 after | 0 | 0 | |
+| | new | 301 to 303 | none | 0 | 0 | |
+| 24, of 197,472 | 0.4.0 | 301 | 1 in the edges' turn | 0 | 0 | `name_reused` 4,888 and `out_of_order` 2, from the leader's turn on |
+| | | 302; 303 | 27; 43, in the edges' turn | 1; 1 | 0 | |
+| | new | 301 to 303 | 2; 37; 24, in the edges' turn | 0 | 0; 5; 0 | behind in 302 |
+
+0.4.0's `name_reused` was not traced. It has the shape of [the lab's wrong tie](breaches-under-stalls.md#what-the-nodes-did), but nothing stalled in that run. Nor were the misses with 24 feeds traced. Seven edges were upgraded within 3 s there, on 11 cores that also ran the servers and the lab.
+
+| `bench-cost` | system | % of a core: source, relay, edge | MB, in the first run | missed | skew, ms | stalls |
+| --- | --- | --- | --- | --- | --- | --- |
+| `--edges 60` | new | 6.97, 9.62, 3.38; 6.81, 9.09, 3.28; 7.00, 9.34, 3.26 | 45, 35, 39 | none | 4.5; 3.8; 1.4 | 3; 12; 12 |
+| | SRT | 2.34, 66.9, 5.55; 2.26, 64.9, 5.27; 2.51, 70.0, 5.72 | 10, 93, 10 | none | 22.7; 18.8; 24.2 | none |
+| `--edges 2 --feeds 16` | new | 29.7, 11.1, 17.5; 28.0, 9.8, 16.1; 31.3, 10.6, 18.0 | 149, 69, 113 | none | 0.9; 1.0; 0.9 | none |
+| | SRT | 42.4, 94.1, 51.0; 42.5, 95.2, 51.9; 42.9, 94.6, 51.4 | 154, 239, 151 | none | 19.6; 18.4; 19.5 | none |
+| `--mbps 15 --edges 1 --feeds 163` | new | 386, 127, 256; 390, 130, 269; 381, 136, 273 | 1,826, 721, 1,406 | none | | none |
+
+SRT's skew is mostly its paths' difference: it adds its latency to each path's own delay, and these have round trips of 8 to 40 ms.
+
+## The simulated targets
+
+At `99d5269a`, by `lockstep-lab sim`, with seeds from 5001. Some have fewer seeds than their target asks, for want of processors.
+
+| scenario | seeds | missed | in seeds | also |
+| --- | --- | --- | --- | --- |
+| `arena` | 20 | 18 of 22,500 | 5001, 5006, 5009, 5010, 5011 | |
+| `cliffs/one-copy` | 20 | 0 of 38,400 | | |
+| `cliffs/far-ground` | 5 | 0 of 16,875 | | |
+| `cliffs/far-ground-worse` | 5 | 55 of 20,250 | 5001, 5003, 5004 | |
+| `cliffs/small-cores` | 5 | 30 of 15,000 | 5001, 5002, 5005 | |
+| `short-pair` | 1 | 0 of 7,200 | | The standby took two feeds in the first 3 s, and none later |
+| `tournament-takeover` | 3 | 0 of 151,020 | | Wire 1.93, 1.91 and 1.87 |
+| `cliffs/kiosks` | 20 | 11 of 211,200 | 5002, 5012, 5016 | |
+| `cliffs/third-reboots` | 5 | 0 of 220,000 | | The slowest site was back after 0.72 s |
+| `cliffs/rest-8`; `rest-32` | 1 | none | | An edge sent 186; 541 messages a second |
