@@ -74,3 +74,7 @@ None of the seven is mended. All are in `open.txt`.
 | `splits` 91000380 | The `hole` is signed with one frame, and an edge that was cut off never gets it. Its gap has 194 of 201 pictures, and the checker's false gaps follow from that |
 | `splits` 91000059 | A whole picture plays, and the other program's rest is held up for good. That is one of [the limits](../docs/limits.md), and the checker calls it `partial` |
 | `splits` 91000112 | One scrambled frame left 13.6 ms early, 0.25 s after a cut to another leg. Four frames there have one capture time, and why was not traced |
+
+## The release's sweep
+
+It ran once, after the last change to the protocol, and [the results](../docs/results.md#hard-worlds) have its counts. None of its seven wrong worlds was traced or mended. All are in `open.txt`, with seeds from 93000002.
