@@ -57,3 +57,8 @@ The script then gained a dead relay, which is to raise one page. **Both runs of 
 
 The second run counted the causes, and all 351 misses were `this host woke too late`. Two hundred edges share the machine and wake at one instant, so that may be the trial's own doing, but the earlier run on fewer cores had none. I did not trace the difference.
 At 10 fps two missed frames are over 0.1% of two minutes, so those sites raised `LockstepFramesMissed`, rightly. The first run had five pages in all.
+
+## On the release's code
+
+One run of `bench/fleet.py 200`, at `80d1df13` on a quiet machine, passed with Prometheus and Alertmanager watching. All 204 nodes were upgraded in 63 s. None of 377,400 frames was missed,
+at rest, in the waves or at the relay's death, and the only page was for that relay.

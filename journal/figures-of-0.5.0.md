@@ -169,3 +169,16 @@ At `99d5269a`, by `lockstep-lab sim`, with seeds from 5001. Some have fewer seed
 | `cliffs/kiosks` | 20 | 11 of 211,200 | 5002, 5012, 5016 | |
 | `cliffs/third-reboots` | 5 | 0 of 220,000 | | The slowest site was back after 0.72 s |
 | `cliffs/rest-8`; `rest-32` | 1 | none | | An edge sent 186; 541 messages a second |
+
+## The package on the release's code
+
+`0e7be4e5` and 0.4.0 in turn, once each for five seeds. No run of the release had a breach. In seed 405 the lab said that it had fallen behind, and the 16 frames were not traced.
+These replace the three seeds of `12c30db0` in the results, which missed none, while 0.4.0 missed 113,000, 114,618 and 149,839.
+
+| seed | missed of 317,400 | stalls | skew, ms | wire | the source's busiest thread, %; its MB | 0.4.0 missed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 401 | 0 | 0 | 2.1 | 3.28 | 49; 1,188 | 101,457 |
+| 402 | 0 | 0 | 1.9 | 3.48 | 52; 1,237 | 104,927 |
+| 403 | 0 | 0 | 1.9 | 3.36 | 53; 1,232 | 101,517 |
+| 404 | 0 | 0 | 2.1 | 3.38 | 50; 1,213 | 151,173 |
+| 405 | 16 | 7 | 5.9 | 3.36 | 52; 1,260 | 100,157 |

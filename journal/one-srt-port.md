@@ -82,6 +82,8 @@ With that, the case passed three runs of three on the true clock, on four busy p
 Of three more runs, on a later build and a shared machine, one failed. Takers on both hubs lacked two frames, where the case allows none. The statements that were read had both as missed, and their played frames equalled what the receivers got.
 A stall of over the 400 ms of latency would do that, but the logs were not kept, so the cause is not known.
 
+At `80d1df13`, three runs side by side on a quiet machine, with ten cores each, all passed: no statement of the 60 was wrong.
+
 ## Left as it is
 
 An upgrade of a hub makes its receivers call again, which cost 17 to 25 frames at 25 fps. libsrt cannot pass a connection to another process.
