@@ -32,7 +32,8 @@ def listed(file: str) -> list[Case]:
 
 
 def scripts() -> list[str]:
-    return sorted(str(path.relative_to(CASES)) for path in CASES.glob("*/*.py"))
+    """A kit is what the scripts of one folder share."""
+    return sorted(str(path.relative_to(CASES)) for path in CASES.glob("*/*.py") if not path.stem.endswith("_kit"))
 
 
 def mended() -> list[Case]:
