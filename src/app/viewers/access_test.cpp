@@ -111,6 +111,8 @@ TEST_F(ViewerAccessTest, AStreamEndsWithItsTokenOrItsKey) {
 TEST_F(ViewerAccessTest, AProxyMayNotRememberATokenPastItsEnd) {
   EXPECT_THAT(get(token_for("hd"), "access").head, HasSubstr("max-age=10\r"));
   play(kNow);
+  // A lane's clock may stand still, and then all of the nine seconds would rightly be left.
+  sleep_until(local_now() + 1ms);
   EXPECT_THAT(get(token_for("hd", kNow + 9), "access").head,
               testing::ContainsRegex("max-age=[0-8]\r"));
 }
