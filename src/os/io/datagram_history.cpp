@@ -23,6 +23,8 @@ struct PastDatagram {
 }  // namespace
 
 void remember(const UdpSocket& socket, const ReceivedDatagram& datagram) {
+  // A record without bytes stands for a delay.
+  if (datagram.bytes.empty()) return;
   Bytes record =
       encode(PastDatagram{datagram.from, datagram.arrived, datagram.doubt, datagram.drops,
                           static_cast<std::uint32_t>(datagram.bytes.size())});

@@ -45,7 +45,7 @@ void FecReceiver::replay_until(LocalTime time) {
 }
 
 void FecReceiver::add_fec(const ReceivedDatagram& datagram) {
-  if (!place_.sender || datagram.from.ip == place_.sender->ip)
+  if (!datagram.bytes.empty() && (!place_.sender || datagram.from.ip == place_.sender->ip))
     decoder_.add_fec(datagram.arrived, datagram.from, datagram.bytes);
 }
 

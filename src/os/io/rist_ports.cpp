@@ -75,7 +75,7 @@ void RistPorts::read(const std::function<void(const ReceivedDatagram&)>& take) {
     for (int count = 0; count < kMostReadAtOnce; ++count) {
       const ReceivedDatagram* datagram = port.receiver.next();
       if (datagram == nullptr) break;
-      take(*datagram);
+      if (!datagram->bytes.empty()) take(*datagram);
     }
   }
 }

@@ -118,7 +118,7 @@ class UdpReader {
   }
 
   void take(const ReceivedDatagram& datagram) {
-    if (place_.sender && datagram.from.ip != place_.sender->ip) return;
+    if (datagram.bytes.empty() || (place_.sender && datagram.from.ip != place_.sender->ip)) return;
     heard_ = datagram.arrived;
     if (std::exchange(drops_, datagram.drops) != datagram.drops) {
       lock_.note_loss();

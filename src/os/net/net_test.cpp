@@ -296,6 +296,17 @@ TEST(ReplyAddresses, KeepsAPeerInUseThroughAFloodAndForgetsAQuietOne) {
   EXPECT_EQ(table.source_for(now + 2s, peer), Address{});
 }
 
+TEST(UdpReceiver, EmptyDatagramsDoNotPassForAnEmptySocket) {
+  Station station;
+  const SocketAddress name(station.socket.address());
+  for (int i = 0; i <= 100; ++i)
+    sendto(station.socket.descriptor(), "x", i / 100, 0, name.get(), name.size());
+  Bytes last;
+  while (const ReceivedDatagram* datagram = station.receiver.next())
+    last.assign(datagram->bytes.begin(), datagram->bytes.end());
+  EXPECT_EQ(last, Bytes{'x'});
+}
+
 TEST(UdpReceiver, TellsWhereTheKernelDroppedDatagrams) {
   const UdpSocket socket(Address::v4(kLoopback, 0));
   socket.set_option(SOL_SOCKET, SO_RCVBUF, 1);

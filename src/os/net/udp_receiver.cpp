@@ -41,11 +41,10 @@ const ReceivedDatagram* UdpReceiver::next() {
   while (rest_.empty()) {
     if (opened_ < count_) {
       open_message(opened_++);
-    } else if (std::exchange(emptied_, false)) {
-      return nullptr;
-    } else {
-      read_batch();
+      break;
     }
+    if (std::exchange(emptied_, false)) return nullptr;
+    read_batch();
   }
   current_.bytes = rest_.first(std::min(segment_bytes_, rest_.size()));
   rest_ = rest_.subspan(current_.bytes.size());
@@ -69,9 +68,6 @@ void UdpReceiver::read_batch() {
   // The date is read first: a pause between the two readings then makes arrivals late, not early.
   const UtcTime date = utc_now();
   clock_.handle_read(local_now(), date, emptied_);
-  // A full batch of empty datagrams must not keep next() from returning.
-  const auto is_empty = [](const mmsghdr& message) { return message.msg_len == 0; };
-  emptied_ = emptied_ || std::ranges::all_of(messages_, is_empty);
 }
 
 void UdpReceiver::open_message(size_t index) {

@@ -39,6 +39,7 @@ class UdpReceiver {
 
   /// The next datagram, valid until the next call, or null once the socket has been emptied.
   /// Call it until it is null before waiting on the socket, since a batch may be held here.
+  /// Empty datagrams are given too, so that they count towards the caller's bound on its work.
   const ReceivedDatagram* next();
   /// Whether it has taken more from the socket than next() has given.
   [[nodiscard]] bool holds_more() const { return !rest_.empty() || opened_ < count_; }
