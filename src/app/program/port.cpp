@@ -219,6 +219,10 @@ void Port::review(LocalTime now) {
   const double room = static_cast<double>(first_.socket.buffer_bytes()) / kDefaultPacketBytes;
   patience_ = from_seconds(room / (kBurstFactor * (packets_a_second + 1)));
   if (tunnels_) tunnels_->review(now);
+  if (tunnel_server_ && tunnel_server_->take_refusal()) {
+    events_.report({Severity::kWarning, "tcp_failed",
+                    "a caller by TCP was turned away, as other nodes hold every place"});
+  }
   if (!rotation_) return;
   flush();
   rotation_->forget_idle(now);

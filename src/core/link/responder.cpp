@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/base/host_address.h"
+
 namespace lockstep {
 namespace {
 
@@ -20,11 +22,8 @@ int burst_for(const Endpoint& endpoint) {
   return endpoint.credentials.certificate.role == Role::kEdge ? 16 : 1024;
 }
 
-/// An IPv6 host owns a whole /64.
-size_t host_bucket(Address address) {
-  address.port = 0;
-  if (!address.is_v4()) std::fill(address.ip.begin() + 8, address.ip.end(), 0);
-  return std::hash<Address>{}(address) % kHostBuckets;
+size_t host_bucket(const Address& address) {
+  return std::hash<Address>{}(host_address(address)) % kHostBuckets;
 }
 
 }  // namespace

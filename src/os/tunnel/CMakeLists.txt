@@ -1,2 +1,2 @@
 find_package(Boost 1.81 REQUIRED CONFIG)
-lockstep_module(tunnel lockstep_http Boost::headers OpenSSL::SSL)
+lockstep_module(tunnel lockstep_http lockstep_link Boost::headers OpenSSL::SSL)

@@ -117,7 +117,8 @@ class TunnelClient::State {
         co_await tunnel::within(tunnel::kToConnect, call(stream, settings_.targets[door]));
         was_open = true;
         note_failure(door, "");
-        co_await tunnel::pump(stream, socket, kLongestSilence);
+        bool has_link = false;
+        co_await tunnel::pump(stream, socket, kLongestSilence, has_link);
       } catch (const boost::system::system_error& failure) {
         if (!was_open) note_failure(door, failure.code().message());
       } catch (const std::exception& failure) {

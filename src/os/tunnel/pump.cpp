@@ -10,6 +10,9 @@
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
 
+#include "core/link/opening.h"
+#include "core/link/wire.h"
+
 namespace lockstep::tunnel {
 namespace {
 
@@ -45,7 +48,7 @@ asio::awaitable<void> fail_in_silence(bool& has_heard, Duration patience) {
   throw std::runtime_error("no answer");
 }
 
-asio::awaitable<void> to_stream(udp::socket& socket, Stream& stream) {
+asio::awaitable<void> to_stream(udp::socket& socket, Stream& stream, bool& has_link) {
   std::vector<std::uint8_t> batch(kBatchBytes);
   while (true) {
     size_t filled = 0;
@@ -54,6 +57,7 @@ asio::awaitable<void> to_stream(udp::socket& socket, Stream& stream) {
       const size_t size =
           socket.receive(asio::buffer(&batch[filled + 2], kLongestDatagram), 0, error);
       if (error) break;
+      has_link = has_link || session_index_of(ByteView(&batch[filled + 2], size));
       batch[filled] = static_cast<std::uint8_t>(size >> 8U);
       batch[filled + 1] = static_cast<std::uint8_t>(size);
       filled += 2 + size;
@@ -74,7 +78,8 @@ asio::awaitable<void> from_stream(Stream& stream, udp::socket& socket, bool& has
   while (true) {
     co_await async_read(stream, asio::buffer(length), use_awaitable);
     const size_t size = (size_t{length[0]} << 8U) | length[1];
-    if (size > datagram.size()) throw std::runtime_error("the other end is no Lockstep node");
+    if (size < sizeof(wire::Header) || size > datagram.size())
+      throw std::runtime_error("the other end is no Lockstep node");
     co_await async_read(stream, asio::buffer(datagram, size), use_awaitable);
     has_heard = true;
     boost::system::error_code lost;
@@ -110,7 +115,7 @@ asio::awaitable<void> within(Duration limit, asio::awaitable<void> work) {
   return race(std::move(work), fail_after(limit));
 }
 
-asio::awaitable<void> pump(Stream& stream, udp::socket& socket, Duration patience) {
+asio::awaitable<void> pump(Stream& stream, udp::socket& socket, Duration patience, bool& has_link) {
   stream.next_layer().set_option(asio::ip::tcp::no_delay(true));
   setsockopt(stream.next_layer().native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytes,
              sizeof kUnsentBytes);
@@ -119,7 +124,7 @@ asio::awaitable<void> pump(Stream& stream, udp::socket& socket, Duration patienc
   setsockopt(stream.next_layer().native_handle(), IPPROTO_TCP, TCP_CONGESTION, kControl.data(),
              kControl.size());
   bool has_heard = true;
-  co_await race(race(to_stream(socket, stream), from_stream(stream, socket, has_heard)),
+  co_await race(race(to_stream(socket, stream, has_link), from_stream(stream, socket, has_heard)),
                 fail_in_silence(has_heard, patience));
 }
 

@@ -31,8 +31,10 @@ asio::awaitable<void> pause_for(Duration length);
 asio::awaitable<void> within(Duration limit, asio::awaitable<void> work);
 
 /// Until the stream fails, or has brought nothing for `patience`. Then it throws. While the stream
-/// is full, the socket's buffer fills and drops, as a thin line would.
-asio::awaitable<void> pump(Stream& stream, asio::ip::udp::socket& socket, Duration patience);
+/// is full, the socket's buffer fills and drops, as a thin line would. `has_link` is set once
+/// this host's node sends a sealed datagram, which it does only to a peer that has shown its key.
+asio::awaitable<void> pump(Stream& stream, asio::ip::udp::socket& socket, Duration patience,
+                           bool& has_link);
 
 /// Make it the last member, so that it has stopped before the others go.
 class LoopThread {

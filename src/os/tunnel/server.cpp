@@ -1,13 +1,15 @@
 #include "os/tunnel/server.h"
 
+#include <atomic>
+#include <boost/asio/as_tuple.hpp>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
-#include <set>
 
 #include "os/http/listener.h"
 #include "os/net/socket_address.h"
+#include "os/tunnel/places.h"
 #include "os/tunnel/pump.h"
 
 namespace lockstep {
@@ -19,7 +21,7 @@ using asio::ip::tcp;
 
 constexpr size_t kMostCallers = 1000;
 /// So that one host cannot take every place. Many sites may share a proxy.
-constexpr size_t kMostFromOneAddress = 250;
+constexpr size_t kMostFromOneHost = 250;
 constexpr Duration kLongestSilence = 15s;
 
 asio::ssl::context context_with_new_certificate() {
@@ -55,6 +57,7 @@ class TunnelServer::State {
   }
 
   Address address;
+  std::atomic<bool> has_refused = false;
 
  private:
   asio::awaitable<void> accept() {
@@ -64,27 +67,38 @@ class TunnelServer::State {
       tcp::socket socket =
           co_await acceptor_.async_accept(from, asio::redirect_error(use_awaitable, error));
       // The host may be out of descriptors.
-      if (error) co_await tunnel::pause_for(100ms);
-      const asio::ip::address ip = from.address();
-      if (error || callers_.size() >= kMostCallers || callers_.count(ip) >= kMostFromOneAddress)
-        continue;
-      co_spawn(context_, serve(tunnel::Stream(std::move(socket), tls_)),
-               [this, place = callers_.insert(ip)](const std::exception_ptr& /*why*/) {
-                 callers_.erase(place);
-               });
+      if (error) {
+        co_await tunnel::pause_for(100ms);
+      } else {
+        co_spawn(context_, seat(tunnel::Stream(std::move(socket), tls_), from), asio::detached);
+      }
     }
   }
 
-  asio::awaitable<void> serve(tunnel::Stream stream) {
+  asio::awaitable<void> seat(tunnel::Stream stream, tcp::endpoint from) {
+    tunnel::Places::Place* place =
+        places_.take(tunnel::address_of(from.address(), from.port()), [&stream] {
+          boost::system::error_code ignored;
+          stream.next_layer().close(ignored);
+        });
+    if (place == nullptr) {
+      has_refused = true;
+      co_return;
+    }
+    co_await co_spawn(context_, serve(stream, place->has_link), asio::as_tuple(use_awaitable));
+    places_.leave(*place);
+  }
+
+  asio::awaitable<void> serve(tunnel::Stream& stream, bool& has_link) {
     co_await tunnel::within(tunnel::kToConnect,
                             stream.async_handshake(tunnel::Stream::server, use_awaitable));
     asio::ip::udp::socket socket = tunnel::socket_towards(context_.get_executor(), udp_port_);
-    co_await tunnel::pump(stream, socket, kLongestSilence);
+    co_await tunnel::pump(stream, socket, kLongestSilence, has_link);
   }
 
   Address udp_port_;
   asio::ssl::context tls_ = context_with_new_certificate();
-  std::multiset<asio::ip::address> callers_;
+  tunnel::Places places_{kMostCallers, kMostFromOneHost};
   asio::io_context context_{1};
   tcp::acceptor acceptor_{context_};
   std::optional<tunnel::LoopThread> thread_;
@@ -96,5 +110,7 @@ TunnelServer::TunnelServer(const Address& listen, const Address& udp_port)
 TunnelServer::~TunnelServer() = default;
 
 Address TunnelServer::address() const { return state_->address; }
+
+bool TunnelServer::take_refusal() { return state_->has_refused.exchange(false); }
 
 }  // namespace lockstep

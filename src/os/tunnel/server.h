@@ -20,6 +20,8 @@ class TunnelServer {
   TunnelServer& operator=(const TunnelServer&) = delete;
 
   [[nodiscard]] Address address() const;
+  /// Whether nodes have left a caller no place, since the last call.
+  bool take_refusal();
 
  private:
   class State;
