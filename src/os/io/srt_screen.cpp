@@ -4,9 +4,11 @@
 #include <srt/access_control.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <mutex>
 
+#include "core/base/host_address.h"
 #include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
 
@@ -14,6 +16,13 @@ namespace lockstep::io {
 namespace {
 
 constexpr size_t kMostRefusalsKept = 64;
+/// libsrt makes a call's buffers before it checks the key, and keeps them for this long.
+constexpr Duration kFailedCallLasts = 2s;
+/// In that time. Beyond them, a host whose call has failed must wait its turn for that stream, and
+/// beyond twice as many for any.
+constexpr size_t kMostFailedCalls = 64;
+/// The first handshake that carries a key.
+constexpr int kHandshakeWithKey = 5;
 
 /// Never held during a call into libsrt, which holds locks of its own when it calls us.
 InheritingMutex screens_mutex;
@@ -39,6 +48,12 @@ struct SrtScreen::State {
   std::map<SRTSOCKET, std::pair<Stream, LocalTime>> admitted;
   std::map<std::string, std::shared_ptr<const bool>> seats;
   std::vector<Refusal> refusals;
+  struct FailedCall {
+    LocalTime at;
+    Address host;
+    Stream stream;
+  };
+  std::deque<FailedCall> failed;
 
   [[nodiscard]] Stream find(std::string_view id) const {
     for (const std::string_view wanted : {id, std::string_view{}}) {
@@ -68,8 +83,17 @@ struct SrtScreen::State {
     return true;
   }
 
+  bool must_wait(const Stream& stream, const Address& from) {
+    const LocalTime since = local_now() - kFailedCallLasts;
+    while (!failed.empty() && failed.front().at < since) failed.pop_front();
+    return failed.size() >= kMostFailedCalls && std::ranges::any_of(failed, [&](const auto& call) {
+             return call.host == host_address(from) &&
+                    (call.stream == stream || failed.size() >= 2 * kMostFailedCalls);
+           });
+  }
+
   /// Returns what to tell a caller that is refused, or 0.
-  int objection(const Stream& stream, const Address& from) {
+  int objection(const Stream& stream, const Address& from, int handshake) {
     if (!stream) {
       refuse({from, stream, "its stream id does not match"});
       return SRT_REJX_FORBIDDEN;
@@ -77,6 +101,14 @@ struct SrtScreen::State {
     if (!allows(*stream, from)) {
       refuse({from, stream, "its address is not allowed"});
       return SRT_REJX_UNAUTHORIZED;
+    }
+    if (handshake < kHandshakeWithKey && !stream->passphrase.empty()) {
+      refuse({from, stream, "its SRT is older than 1.3, and so cannot show the passphrase"});
+      return SRT_REJX_UNAUTHORIZED;
+    }
+    if (must_wait(stream, from)) {
+      refuse({from, stream, "too many calls from its address have just failed"});
+      return SRT_REJX_OVERLOAD;
     }
     return is_full(stream, from) ? SRT_REJX_OVERLOAD : 0;
   }
@@ -98,14 +130,14 @@ int turn_away(SRTSOCKET caller, int reason) {
 }
 
 // libsrt takes an exception for a refusal.
-int judge(void* key, SRTSOCKET caller, int /*version*/, const sockaddr* from, const char* id) {
+int judge(void* key, SRTSOCKET caller, int handshake, const sockaddr* from, const char* id) {
   on_srt_refusal({});
   const Address address = address_of(*from);
   std::unique_lock lock(screens_mutex);
   const Post post = posts.contains(key) ? posts.at(key) : Post{};
   const std::shared_ptr<SrtScreen::State> screen = post.screen.lock();
   const SrtScreen::Stream stream = screen ? screen->find(id) : nullptr;
-  const int objection = screen ? screen->objection(stream, address) : SRT_REJX_DOWN;
+  const int objection = screen ? screen->objection(stream, address, handshake) : SRT_REJX_DOWN;
   if (objection == 0) screen->admitted[caller] = {stream, local_now()};
   lock.unlock();
   if (objection != 0) return turn_away(caller, objection);
@@ -114,6 +146,7 @@ int judge(void* key, SRTSOCKET caller, int /*version*/, const sockaddr* from, co
     const std::lock_guard later(screens_mutex);
     if (const auto still = post.screen.lock()) {
       still->admitted.erase(caller);
+      still->failed.push_back({local_now(), host_address(address), stream});
       still->refuse({address, stream, explain_own_refusal(reason)});
     }
   });

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "os/io/srt_call_ports.h"
+#include "os/io/srt_handshake_filter.h"
 #include "os/io/srt_tuning.h"
 #include "os/net/os_clock.h"
 #include "os/net/socket_address.h"
@@ -25,6 +26,10 @@ constexpr Duration kRaisedLatency = 1s;
 /// IP, UDP and SRT, as libsrt counts them.
 constexpr int kHeaderBytes = 44;
 constexpr int kMoreForIpv6 = 20;
+/// An older handshake has no key in it, so libsrt would connect a peer without the passphrase.
+constexpr std::int32_t kFirstToShowKey = 0x01'03'00;
+/// An output receives nothing, but each call makes this room, even one that is then refused.
+constexpr int kUnusedPackets = 1024;
 
 /// For the call that this thread of libsrt's is judging.
 thread_local std::function<void(int reason)> on_refusal;
@@ -109,7 +114,8 @@ void set_tuning(SRTSOCKET socket, const SrtTuning& tuning, std::int64_t value) {
 /// libsrt sets up an input's room between getting a call and noting its time, and all that the
 /// connection carries is late by as long as that took. So room must not be generous.
 void set_buffers(SRTSOCKET socket, const StreamUrl& url) {
-  const int held = srt_packets_for(url, url.is_input ? url.latency + kRaisedLatency : 0s);
+  const int held =
+      url.is_input ? srt_packets_for(url, url.latency + kRaisedLatency) : kUnusedPackets;
   // The window caps the receive buffer, so it comes first.
   set_option(socket, SRTO_FC, held);
   set_option(socket, SRTO_RCVBUF, held * kSrtPacketBytes);
@@ -203,6 +209,8 @@ void set_srt_options(SRTSOCKET socket, const StreamUrl& url) {
   set_named("pkt_size", socket, SRTO_PAYLOADSIZE, &payload_bytes, sizeof payload_bytes);
   for (const auto& [place, value] : url.srt_tunings)
     set_tuning(socket, kSrtTunings.at(place), value);
+  if (!url.passphrase.empty() && option(socket, SRTO_MINVERSION) < kFirstToShowKey)
+    set_option(socket, SRTO_MINVERSION, kFirstToShowKey);
 }
 
 SrtSocket::SrtSocket(const StreamUrl& url) : SrtSocket(create_socket(), {}) {
@@ -218,6 +226,7 @@ UdpSocket SrtSocket::bind(const Place& place, bool shared, std::string_view fail
 }
 
 void SrtSocket::use(const UdpSocket& port, std::string_view failure) const {
+  drop_oversized_handshakes(port);
   // libsrt expects it to block, and will close it.
   checked(fcntl(port.descriptor(), F_SETFL, 0), failure);
   const int theirs = checked(fcntl(port.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
@@ -259,6 +268,7 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     UdpSocket port = socket.bind(place, /*shared=*/false, failure);
     socket.record_ = std::make_shared<SrtPeers>(std::move(port), socket.peer_);
   }
+  if (socket.record_) drop_oversized_handshakes(socket.record_->socket());
   const SocketAddress name(socket.peer_);
   // The socket's state reads as broken for a moment while libsrt takes the answer.
   const SrtPoller ending;
