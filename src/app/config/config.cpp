@@ -8,6 +8,7 @@
 
 #include "app/config/contested_ports.h"
 #include "app/config/sealed_feed.h"
+#include "app/config/setting_table.h"
 #include "app/config/units.h"
 #include "app/config/values.h"
 #include "app/keys/key_file.h"
@@ -19,10 +20,6 @@
 
 namespace lockstep {
 namespace {
-
-/// What an applied plan leaves to the host's own file.
-constexpr std::array<std::string_view, 6> kLocalKeys{"key",        "rights",    "revocations",
-                                                     "planned_at", "state_dir", "allow_paths"};
 
 constexpr std::string_view kChecksumMark = " # checksum of the planned settings: ";
 
@@ -42,12 +39,6 @@ Address take_listen(const std::optional<HostPort>& place, std::optional<HostPort
   if (!place) return {};
   name = place->numeric() ? std::nullopt : place;
   return place->numeric().value_or(Address{.port = place->port});
-}
-
-/// A name is compared as it is written, whatever it has come to stand for.
-template <class Listen>
-auto as_written(const Listen& address, const std::optional<HostPort>& name) {
-  return std::pair(name ? Listen{} : address, name);
 }
 
 class ConfigReader {
@@ -692,8 +683,10 @@ std::string settings_in(std::string_view text) {
   while (!text.empty()) {
     const std::string_view line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
     text.remove_prefix(line.size());
-    const auto begins_line = [&](auto key) { return line.starts_with(fmt::format("{} =", key)); };
-    if (!line.starts_with('#') && std::ranges::none_of(kLocalKeys, begins_line)) settings += line;
+    const auto is_own = [&](const SettingRow& row) {
+      return row.has(SettingRow::kOwnFile) && line.starts_with(fmt::format("{} =", row.key));
+    };
+    if (!line.starts_with('#') && std::ranges::none_of(setting_rows(), is_own)) settings += line;
   }
   return settings;
 }
@@ -701,7 +694,9 @@ std::string settings_in(std::string_view text) {
 Digest meaning_of(std::string_view text) {
   try {
     toml::table table = toml::parse(text);
-    for (const std::string_view key : kLocalKeys) table.erase(key);
+    for (const SettingRow& row : setting_rows()) {
+      if (row.has(SettingRow::kOwnFile)) table.erase(row.key);
+    }
     std::ostringstream plain;
     plain << toml::json_formatter(table);
     return digest_of(bytes_of(plain.str()));
@@ -737,56 +732,6 @@ Config read_config_for(const Credentials& key, Document& document,
 
 LocalOutputs read_local_keys(Document& document, Config& config) {
   return ConfigReader(document, {}, nullptr).read_over(config);
-}
-
-std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh) {
-  std::vector<std::string> keys;
-  const auto compare = [&](std::string_view key, const auto& one, const auto& other) {
-    if (one != other) keys.emplace_back(key);
-  };
-  const auto server = [](const Config& config) {
-    const ViewerSettings held = config.viewers.value_or(ViewerSettings{});
-    return std::tuple{config.viewers.has_value(),
-                      as_written(held.listen, config.listen_names.viewers), held.threads,
-                      held.max_connections, held.selection};
-  };
-  const auto page = [](const Config& config) {
-    const StatusSettings& status = config.status;
-    std::vector<std::pair<std::string, std::string>> monitors;
-    for (const Monitor& monitor : status.monitors) monitors.emplace_back(monitor.name, monitor.url);
-    return std::tuple{as_written(status.listen, config.listen_names.status), status.names,
-                      status.tokens, status.others, monitors};
-  };
-  compare("region", running.node.region, fresh.node.region);
-  compare("site", running.node.site, fresh.node.site);
-  compare("listen", as_written(running.listen, running.listen_names.node),
-          as_written(fresh.listen, fresh.listen_names.node));
-  compare("tcp_listen", running.tcp_listen, fresh.tcp_listen);
-  compare("lines", running.lines, fresh.lines);
-  compare("public_address", running.public_name, fresh.public_name);
-  compare("uplink", running.node.uplink_bps, fresh.node.uplink_bps);
-  compare("downlink", running.node.downlink_bps, fresh.node.downlink_bps);
-  compare("trusted_clock", running.node.trusted_clock, fresh.node.trusted_clock);
-  compare("realtime", running.realtime, fresh.realtime);
-  compare("threads", running.threads, fresh.threads);
-  compare("state_dir", running.state_dir, fresh.state_dir);
-  for (const FeedConfig& feed : fresh.feeds) {
-    const std::string& name = feed.settings.name;
-    const FeedConfig* held = running.find_feed(name);
-    if (held == nullptr) continue;
-    const std::string table =
-        name == fresh.credentials.certificate.feed ? "" : "feeds." + name + ".";
-    if (held->settings.encoder_delay != feed.settings.encoder_delay) {
-      compare(table + "latency", held->settings.latency, feed.settings.latency);
-    }
-    compare(table + "encoder_delay", held->settings.encoder_delay, feed.settings.encoder_delay);
-    compare(table + "packet_size", held->settings.packet_bytes, feed.settings.packet_bytes);
-    compare(table + "standby", held->settings.standby, feed.settings.standby);
-  }
-  compare("[viewers] listen, threads, max_connections, program and audio", server(running),
-          server(fresh));
-  compare("[status]", page(running), page(fresh));
-  return keys;
 }
 
 }  // namespace lockstep

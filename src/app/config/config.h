@@ -169,7 +169,4 @@ struct LocalOutputs {
 /// complaints in `document`.
 LocalOutputs read_local_keys(Document& document, Config& config);
 
-/// The keys whose values differ, of those that a running node cannot take up.
-std::vector<std::string> keys_needing_restart(const Config& running, const Config& fresh);
-
 }  // namespace lockstep

@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <regex>
 
+#include "app/config/held_settings.h"
+#include "app/config/setting_table.h"
 #include "app/config/units.h"
 #include "app/keys/key_file.h"
 
@@ -162,6 +165,46 @@ TEST_F(ConfigTest, KnowsWhichChangesNeedARestart) {
   const Config running = read(edge_file);
   EXPECT_THAT(keys_needing_restart(running, read(edge_file + "outputs = 'udp://a:1'\nlisten = 9")),
               testing::ElementsAre("listen"));
+}
+
+TEST_F(ConfigTest, EveryKeyHasOneRowThatSaysWhenItTakesEffect) {
+  std::set<std::string> keys;
+  for (const std::string table : {"", "channel.", "viewers.", "status."}) {
+    const std::string said = complaint(edge_file + table + "zzzzzzzzzzzz = 1");
+    std::smatch list;
+    ASSERT_TRUE(std::regex_search(said, list, std::regex("the keys here are (.*)"))) << said;
+    std::istringstream words(std::regex_replace(list.str(1), std::regex(","), ""));
+    for (std::string key; words >> key;) keys.insert(table + key);
+  }
+  for (const char* table : {"channel", "viewers", "status"}) keys.erase(table);
+  std::vector<std::string> rows;
+  for (const SettingRow& row : setting_rows()) rows.emplace_back(row.key);
+  EXPECT_THAT(rows, testing::UnorderedElementsAreArray(keys));
+}
+
+TEST_F(ConfigTest, WhatWaitsForARestartIsNeitherInForceNorInTheFallback) {
+  const Config running = read(source_file);
+  for (const char* change :
+       {"region = 'eu'", "listen = 9", "tcp_listen = 443", "lines = ['192.0.2.1']",
+        "public_address = '192.0.2.1:7000'", "uplink = '1 Gbps'", "downlink = '1 Gbps'",
+        "trusted_clock = true", "realtime = false", "threads = 2", "status.listen = 9",
+        "status.names = ['wall']", "status.others = ['192.0.2.1:7080']"}) {
+    const ConfigInForce in_force(running, read(source_file + change));
+    EXPECT_THAT(in_force.waiting, testing::SizeIs(1)) << change;
+    EXPECT_THAT(keys_needing_restart(running, in_force.config), testing::IsEmpty()) << change;
+    const Config fallback = read(settings_until_restart(source_file, source_file + change));
+    EXPECT_THAT(keys_needing_restart(running, fallback), testing::IsEmpty()) << change;
+  }
+}
+
+TEST_F(ConfigTest, ALatencyWaitsWithTheEncoderDelayThatItGoesWith) {
+  const Config running = read(source_file + "latency = '2 s'\nencoder_delay = '1 s'");
+  const ConfigInForce both(running, read(source_file + "latency = '600 ms'"));
+  EXPECT_THAT(both.waiting, testing::ElementsAre("latency", "encoder_delay"));
+  EXPECT_EQ(both.config.feeds.at(0).settings, running.feeds.at(0).settings);
+  const ConfigInForce alone(running, read(source_file + "latency = '3 s'\nencoder_delay = '1 s'"));
+  EXPECT_THAT(alone.waiting, testing::IsEmpty());
+  EXPECT_EQ(alone.config.feeds.at(0).settings.latency, 3s);
 }
 
 TEST(Units, TakeAPastedNoBreakSpace) { EXPECT_EQ(parse_duration("1200\u00a0ms"), 1200ms); }

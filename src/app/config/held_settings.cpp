@@ -4,53 +4,42 @@
 
 #include <sstream>
 
+#include "app/config/setting_table.h"
+
 namespace lockstep {
 namespace {
 
-/// A key that `from` lacks is removed.
-void copy_keys(const toml::table* from, toml::table& to,
-               std::initializer_list<std::string_view> keys) {
-  for (const std::string_view key : keys) {
-    to.erase(key);
-    if (const toml::node* value = from != nullptr ? from->get(key) : nullptr)
-      to.insert(key, *value);
+/// The settings `fresh`, but with those keys as they are in `held`, or absent as they are there.
+std::string mixed_settings(std::string_view held, std::string_view fresh,
+                           bool (*is_held)(const SettingRow&)) {
+  const toml::table before = toml::parse(held);
+  toml::table mixed = toml::parse(fresh);
+  if (!before.contains("viewers")) mixed.erase("viewers");
+  if (before.contains("status")) mixed.emplace<toml::table>("status");
+  for (const SettingRow& row : setting_rows()) {
+    const size_t dot = row.key.find('.');
+    toml::table* table =
+        dot == std::string_view::npos ? &mixed : mixed[row.key.substr(0, dot)].as_table();
+    if (table == nullptr || row.has(SettingRow::kOwnFile) || !is_held(row)) continue;
+    const std::string_view key = row.key.substr(dot + 1);
+    table->erase(key);
+    if (const toml::node* value = before.at_path(row.key).node()) table->insert(key, *value);
   }
-}
-
-std::string written(const toml::table& settings) {
   std::ostringstream text;
-  text << settings << '\n';
+  text << mixed << '\n';
   return text.str();
 }
 
 }  // namespace
 
 std::string settings_until_restart(std::string_view held, std::string_view fresh) {
-  const toml::table before = toml::parse(held);
-  const toml::table after = toml::parse(fresh);
-  toml::table running = after;
-  copy_keys(&before, running,
-            {"join", "region", "site", "listen", "lines", "public_address", "uplink", "downlink",
-             "trusted_clock", "realtime", "threads", "status"});
-  if (toml::table* status = running["status"].as_table())
-    copy_keys(after["status"].as_table(), *status, {"check_content"});
-  if (!before.contains("viewers")) running.erase("viewers");
-  if (toml::table* viewers = running["viewers"].as_table())
-    copy_keys(before["viewers"].as_table(), *viewers,
-              {"listen", "threads", "max_connections", "program", "audio"});
-  return written(running);
+  return mixed_settings(
+      held, fresh, [](const SettingRow& row) { return row.hold || row.has(SettingRow::kLinks); });
 }
 
 std::string settings_at_addresses(std::string_view held, std::string_view fresh) {
-  const toml::table before = toml::parse(held);
-  toml::table mixed = toml::parse(fresh);
-  copy_keys(&before, mixed, {"listen", "lines", "public_address"});
-  if (!before.contains("viewers")) mixed.erase("viewers");
-  for (const std::string_view server : {"status", "viewers"}) {
-    if (toml::table* table = mixed[server].as_table())
-      copy_keys(before[server].as_table(), *table, {"listen"});
-  }
-  return written(mixed);
+  return mixed_settings(held, fresh,
+                        [](const SettingRow& row) { return row.has(SettingRow::kAddress); });
 }
 
 }  // namespace lockstep

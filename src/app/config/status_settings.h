@@ -16,6 +16,8 @@ struct Monitor {
   std::string name;
   /// As a viewer's browser would open it; ends in .ts or .m3u8.
   std::string url;
+
+  bool operator==(const Monitor&) const = default;
 };
 
 /// The [status] table of a node's file.

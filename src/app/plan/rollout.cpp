@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "app/config/setting_table.h"
 #include "app/keys/admissions.h"
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"

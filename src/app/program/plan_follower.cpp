@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "app/config/contested_ports.h"
+#include "app/config/setting_table.h"
 #include "app/keys/key_file.h"
 #include "core/crypto/public_half.h"
 #include "os/net/os_clock.h"
@@ -25,15 +26,6 @@ constexpr Duration kRetryAfter = 1s;
 /// In AppliedPlan::given_up_join, before each address whose silence is all that the part is blamed
 /// for.
 constexpr const char* kSilent = "silent ";
-
-bool bears_on_links(const std::string& key) {
-  return key == "listen" || key == "lines" || key == "public_address";
-}
-
-/// A new program would have no time to try new links, and keeps the old one's capture times.
-bool rules_out_upgrade(const std::string& key) {
-  return bears_on_links(key) || key.ends_with("encoder_delay");
-}
 
 /// Without its state folder a host has only that file, and an expired key fetches no part.
 void keep_renewed_key(const Config& own, const Credentials& key) {

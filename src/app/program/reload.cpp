@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "app/config/secrets.h"
+#include "app/config/setting_table.h"
 #include "app/program/runtime.h"
 #include "os/net/os_clock.h"
 
@@ -98,7 +99,9 @@ void Runtime::give_up_slow_reload(LocalTime now) {
 
 void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<SealedPart>& part,
                     const Reply& reply) {
-  const Config& fresh = reading.config;
+  // No part of the node is shown a value that waits for a restart.
+  const ConfigInForce in_force(config_, reading.config);
+  const Config& fresh = in_force.config;
   const std::string& local_failure = reading.applied.local_failure;
   if (!local_failure.empty() && !part && !plan_.is_behind()) {
     refuse_reload(local_failure, part, reply);
@@ -123,11 +126,10 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   ends_.remove_all_but(fresh);
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
   std::string remark;
-  const std::vector<std::string> waiting = keys_needing_restart(config_, fresh);
   const std::string plans_remark = plan_.note_reload(reading, part, config_);
   address_book_.set_join(plan_.join(local_now()));
-  if (!waiting.empty()) {
-    remark = fmt::format("only a restart changes {}", fmt::join(waiting, ", "));
+  if (!in_force.waiting.empty()) {
+    remark = fmt::format("only a restart changes {}", fmt::join(in_force.waiting, ", "));
     report({.severity = Severity::kWarning, .name = "restart_needed", .message = remark});
     remark = "Reloaded, but " + remark + ".\n";
   }
@@ -138,12 +140,7 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     remark += fmt::format("{} local.toml {}.\n", remark.empty() ? "Reloaded, but" : "Also,",
                           fmt::join(fresh.local.cautions, "; "));
   }
-  // What only a restart changes stays as the feed was opened with.
-  std::vector<FeedConfig> running = fresh.feeds;
-  for (FeedConfig& feed : running) {
-    if (const FeedConfig* kept = config_.find_feed(feed.settings.name)) feed = *kept;
-  }
-  config_.feeds = std::move(running);
+  config_.feeds = fresh.feeds;
   config_.channel = fresh.channel;
   config_.takers = fresh.takers;
   config_.keep_records = fresh.keep_records;

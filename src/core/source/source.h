@@ -51,10 +51,7 @@ class Source : EventSink {
   bool override_lease(LocalTime now);
 
   void handle_date(LocalTime now, UtcTime date) { publisher_.handle_date(now, date); }
-  /// A latency that goes with another `encoder_delay` may be too short for ours, so it waits for a
-  /// restart with that.
-  void set_latency(Duration latency, Duration encoder_delay, bool is_delay_stated) {
-    if (encoder_delay != settings_.encoder_delay) return;
+  void set_latency(Duration latency, bool is_delay_stated) {
     settings_.latency = latency;
     settings_.is_delay_stated = is_delay_stated;
   }
