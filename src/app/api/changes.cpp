@@ -21,18 +21,6 @@ constexpr auto kWaitForAdvice = 2s;
 /// The log states each right of each holder, so two lists that fit a body could fill it many times.
 constexpr size_t kMostRightsInAChange = 1'000'000;
 
-/// A program that misspells a feed must not be told that it is done.
-void refuse_unplanned_feeds(const FactMap& facts, std::span<const Edit> edits) {
-  if (std::ranges::empty(facts.under(fact::kFeed))) return;
-  for (const Edit& edit : edits) {
-    const std::string_view feed = fact::word(edit.key, 1);
-    if (edit.key.starts_with(fact::kControl) && !facts.contains(edit.key) && feed != kEvery &&
-        !facts.contains(fact::key(fact::kFeed, feed))) {
-      throw RefusedChange(fmt::format("the plan has no feed named {}", feed));
-    }
-  }
-}
-
 class TokensChannel final : public OrderChannel {
  public:
   explicit TokensChannel(const ApiCall& call) : call_(call) {}
@@ -61,7 +49,6 @@ class TokensChannel final : public OrderChannel {
       require_preconditions(call_, client.log());
       Change change = draft(client, fmt::format("{} through {}", token.name, key));
       require_own_edits(token, client.log().facts(), change.edits);
-      refuse_unplanned_feeds(client.log().facts(), change.edits);
       change.summary = with_remark(change.summary, std::string(kTokenRemark) + token.name);
       return change;
     };

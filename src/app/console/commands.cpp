@@ -64,8 +64,10 @@ class CommandLine final : public OrderChannel {
 };
 
 void issue_control(const Arguments& given, const ControlRecord& control) {
-  DeskRequest request{
-      .kind = DeskRequest::Kind::kControl, .records = {control}, .name = given.feed};
+  DeskRequest request{.kind = DeskRequest::Kind::kControl,
+                      .is_forced = given.is_forced,
+                      .records = {control},
+                      .name = given.feed};
   if (!given.length.empty()) request.length = length_of(given.length);
   if (!given.until.empty()) request.until = parse_utc(given.until);
   const auto [answer, advice] = CommandLine(given).give_control(request);
@@ -152,7 +154,10 @@ class CommandSet {
           given,
           {.kind = kind, .subject = given.subject, .in_force = in_force, .argument = given.relay});
     });
-    if (subject != nullptr) add_name(command, subject, arguments_->subject);
+    if (subject != nullptr) {
+      add_name(command, subject, arguments_->subject);
+      command->add_flag("--force", arguments_->is_forced, "Even if the plan lacks a name");
+    }
     return add_scope(command);
   }
 

@@ -6,6 +6,7 @@
 
 #include "app/config/config.h"
 #include "app/config/units.h"
+#include "core/control/control_order.h"
 #include "core/control/overlaps.h"
 #include "os/net/os_clock.h"
 
@@ -95,16 +96,13 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const bool is_latency = control.kind == RecordKind::kLatency && control.in_force;
   std::string advice = ask_beside(Verb::kAdvise, request);
   DeskAnswer answer = decide(request, [&](const LogClient& client, const std::string& author) {
+    Change change = change_of_control(client.log().facts(), request, client.date(), author);
     if (control.kind == RecordKind::kSlateOn && control.in_force) {
       require_planned_slates(client.log().facts(), request.name);
       if (advice.empty() && client.log().facts().under(fact::kFeed).empty()) advice = kSlateUnknown;
     }
     if (is_latency) refuse_short_latency(client, request);
-    const Period period = request.period(client.date());
-    return Change{
-        .summary = describe(control) + period_text({.until = period.until}),
-        .edits = edits_for_control(client.log().facts(), control,
-                                   request.name.empty() ? kEvery : request.name, period, author)};
+    return change;
   });
   if (is_latency && answer.outcome.kind == Outcome::Kind::kDone) {
     if (const std::string failure = await_latency(request); !failure.empty())

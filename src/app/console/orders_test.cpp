@@ -42,7 +42,6 @@ class Orders : public testing::Test, public MemberSet, public ServerDesk, public
 
   void edit(const Signer& by, RightsEditor editor, RightsOrder order) {
     order.is_forced = true;
-    order.note = [](const std::string& /*lines*/) {};
     signer = by;
     decide({}, [&](const LogClient& log, const std::string& author) {
       Rights rights;
@@ -193,6 +192,69 @@ TEST_F(MatchesOnOneFeed, NoFileMovesTheNextIntoExtraTimeUnawares) {
   const RightsFile file = RightsFile::sign(plan, test_authority(), kTestDate + 1s, previous);
   EXPECT_THAT(source.control.file(network.now, file),
               testing::HasSubstr("rome would get part of semi"));
+}
+
+/// Each is tried as an operator signs it, and as the source does.
+class PlannedNames : public Orders {
+ protected:
+  PlannedNames() {
+    run(source, editing([](Rights& table) {
+          table.feeds = {"cup", "studio"};
+          table.hosts = {{"north", Role::kRelay},
+                         {"oslo", Role::kEdge},
+                         {"source", Role::kSource},
+                         {"south", Role::kRelay}};
+          table.matches = {{"final", {"cup"}, {kTestDate - 2h, kTestDate - 1h}}};
+        }));
+  }
+
+  static DeskRequest order(const ControlRecord& control, const std::string& feed = {}) {
+    return {.kind = DeskRequest::Kind::kControl, .records = {control}, .name = feed};
+  }
+  void expect_refusal(const DeskRequest& request, const std::string& why) {
+    EXPECT_THAT([&] { give_control(request); },
+                testing::ThrowsMessage<RefusedChange>(HasSubstr(why)));
+    EXPECT_NE(ask(request).outcome.kind, Outcome::Kind::kDone) << why;
+    EXPECT_THAT(keys_under(fact::kControl), IsEmpty());
+  }
+};
+
+TEST_F(PlannedNames, NoControlIsDoneForAFeedThatThePlanLacks) {
+  using enum RecordKind;
+  for (const RecordKind kind : {kSlateOn, kOffAir, kLatency}) {
+    for (const bool in_force : {true, false}) {
+      const ControlRecord control{.kind = kind, .in_force = in_force, .latency = 2s};
+      expect_refusal(order(control, "Cup"), "the plan has no feed named Cup");
+      expect_refusal(order(control, "final"), "that match is on cup");
+    }
+  }
+  EXPECT_THAT(give_control(order({.kind = kOffAir}, "studio")).answer.summary, HasSubstr("studio"));
+}
+
+TEST_F(PlannedNames, NorForSuchAHostUnlessItIsForced) {
+  using enum RecordKind;
+  expect_refusal(order({.kind = kBan, .subject = "oslo"}), "no relay named oslo");
+  expect_refusal(order({.kind = kPin, .subject = "Oslo", .argument = "north"}), "no edge named");
+  expect_refusal(order({.kind = kPin, .subject = "oslo", .argument = "west"}), "no relay named");
+  expect_refusal(order({.kind = kBan, .subject = "west", .in_force = false}), "no relay named");
+  DeskRequest forced = order({.kind = kBan, .subject = "west"});
+  forced.is_forced = true;
+  give_control(forced);
+  EXPECT_THAT(keys_under(fact::kControl), testing::SizeIs(1));
+  give_control(order({.kind = kBan, .subject = "west", .in_force = false}));
+  EXPECT_THAT(keys_under(fact::kControl), IsEmpty());
+}
+
+TEST_F(PlannedNames, AGrantThatHasEndedSaysSo) {
+  Rights table;
+  const RightsOrder late{
+      .name = "cup", .members = {"oslo"}, .period = {.until = kTestDate - 1s}, .date = kTestDate};
+  EXPECT_THAT([&] { grant_rights(late, table); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("that end has passed")));
+  std::string notes;
+  edit(owner, grant_rights,
+       {.name = "final", .members = {"oslo"}, .note = [&](const auto& lines) { notes += lines; }});
+  EXPECT_THAT(notes, HasSubstr("final has ended"));
 }
 
 using RemoteLatency = Orders;

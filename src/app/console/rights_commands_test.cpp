@@ -50,7 +50,7 @@ TEST_F(RightsCommands, WithdrawingEveryFeedFailsWhileAnyWouldBeLeft) {
 
 TEST_F(RightsCommands, AGroupsRightThatHasEndedBlocksNoWithdrawal) {
   run("group", "europe rome");
-  run("grant", "final europe --until 2020-01-01");
+  run("grant", "final europe --until 2020-01-01 --force");
   run("grant", "final rome");
   run("withdraw", "final rome");
   EXPECT_FALSE(may_have("rome"));

@@ -71,6 +71,13 @@ void grant_one(const RightsOrder& given, const std::string& name, Rights& rights
   }
   if (given.period.from >= Period{}.until)
     throw std::runtime_error(date_text(given.period.from) + " is too far ahead; check the year");
+  if (given.period.until <= given.date) {
+    refuse_unless_forced(given, "that end has passed",
+                         fmt::format("  it is {} already\n", date_text(given.date)));
+  }
+  if (is_match && rights.find_match(name)->period.until <= given.date)
+    given.note(fmt::format("The match {} has ended, so this gives nothing unless it is extended.\n",
+                           name));
   if (is_match) return rights.match_grants.push_back({name, given.members});
   rights.grants.push_back({name, given.members, given.period});
 }

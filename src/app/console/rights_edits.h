@@ -17,7 +17,7 @@ struct RightsOrder {
   /// Whether a refusal may list the rest of the table.
   bool lists_others = true;
   /// Is given whole lines for the operator.
-  std::function<void(const std::string&)> note;
+  std::function<void(const std::string&)> note = [](const std::string& /*lines*/) {};
   /// The set's, or this machine's for a file. Rights that had ended by then stand in nobody's way.
   UtcTime date{};
 };

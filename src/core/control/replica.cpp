@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/control/already_so.h"
+#include "core/control/control_order.h"
 #include "core/control/file_review.h"
 #include "core/control/old_records.h"
 #include "core/control/rules.h"
@@ -338,14 +339,8 @@ Change Replica::change_for(LocalTime now, const DeskRequest& request) const {
     feeds = log_.facts().get<MatchFact>(fact::key(fact::kMatch, request.name)).value().feeds;
   } else {
     if (request.name.empty()) feeds = own.published_feeds();
-    const ControlRecord& control = request.records.front();
-    const Period period = request.period(date);
-    change.summary = describe(control) + period_text({.until = period.until});
-    for (const std::string& feed : feeds) {
-      std::ranges::move(edits_for_control(log_.facts(), control, feed, period,
-                                          std::string(key_name(own.certificate.name))),
-                        std::back_inserter(change.edits));
-    }
+    change = change_of_control(log_.facts(), request, date,
+                               std::string(key_name(own.certificate.name)), own.published_feeds());
   }
   for (const std::string& feed : feeds) {
     const std::optional<Credentials> key = own.for_feed(feed);

@@ -1,0 +1,13 @@
+# slate-for-unknown-feed-says-done
+
+**Found** by an independent check that followed the manual, on real processes.
+
+**How it showed.** `slate SERVER on --feed NAME --key KEY`, with the match's name or a capital letter, said `Done`, and the site aired the match in 50 of 50 pictures. `off-air`, `ban` and `pin` took any name too, and `history` named no feed.
+
+**Cause.** A control became an entry in two places, one for operators and one for sources. Only the API checked the feed, and nothing checked a host.
+
+**Fix.** `change_of_control` makes the entry for every way in. It refuses a feed or host that the plan lacks, and names the feed in the answer. A control that is in the log can still be undone.
+
+**Cost.** In a planned set, `pin` and `ban` need `--force` for a host that was admitted by hand, and the API cannot name one. A set without a plan has no list of names, so nothing is checked there.
+
+`PlannedNames.*` and `tests/cases/newcomer/slate-for-unknown-feed-says-done.py` show it.
