@@ -15,6 +15,17 @@ namespace {
 
 /// For which a command goes on trying while others come first.
 constexpr Duration kContention = 20s;
+/// An entry may be so much older than its date when it is proposed.
+constexpr Duration kQuickDraft = 200ms;
+/// A longer answer takes several round trips, so its date is old when it has come.
+constexpr size_t kShortAnswer = 32'000;
+
+bool is_long(const DeskAnswer& answer) {
+  size_t bytes = 0;
+  for (const SignedEntry& entry : answer.entries)
+    bytes += entry.header.size() + entry.change.size();
+  return bytes > kShortAnswer;
+}
 
 DeskAnswer abandoned() { return {.outcome = {Outcome::Kind::kRefused, "its caller has gone"}}; }
 
@@ -83,6 +94,8 @@ DeskAnswer LogClient::read(DeskRequest::Kind how) {
   DeskAnswer answer = desk_.ask({.kind = how, .have = log_.position()});
   if (how == DeskRequest::Kind::kSettle) lacks_votes_ = answer.outcome.kind != Outcome::Kind::kDone;
   require_done(answer);
+  told_date_ = answer.date;
+  told_at_ = desk_.now();
   // A client that lives long can outlast a set that has begun again with empty disks.
   if (answer.head && *answer.head < log_.position())
     log_ = DecisionLog(ours_, rules_of_decisions());
@@ -91,7 +104,13 @@ DeskAnswer LogClient::read(DeskRequest::Kind how) {
     throw std::runtime_error(
         "nothing was changed, since that server's log was not signed with this admitting key");
   }
-  date_ = answer.date;
+  if (is_long(answer)) {
+    const DeskAnswer again = desk_.ask({.kind = DeskRequest::Kind::kRead, .have = log_.position()});
+    require_done(again);
+    told_date_ = again.date;
+    told_at_ = desk_.now();
+  }
+  date_ = present_date();
   least_latencies_ = answer.least_latencies;
   has_begun_log_ |= answer.has_begun_log;
   return answer;
@@ -114,30 +133,56 @@ DeskAnswer LogClient::propose(const DeskRequest& request, std::string summary) {
   return answer;
 }
 
+SignedEntry LogClient::sign_in_time(Change& change, const std::function<Change()>& draft,
+                                    const Signer& signer) {
+  const auto sign = [&](Change dated) {
+    dated.date = date_;
+    keep_past(log_.facts(), dated.edits, date_);
+    dated.nonce = SecretSource(random_seed()).next_number();
+    return log_.draft(dated, signer);
+  };
+  LocalTime began = desk_.now();
+  change = draft();
+  // An end is the date itself. Any other change can bear a later date than it was drafted for.
+  const bool moves_end =
+      std::ranges::any_of(
+          change.edits,
+          [](const Edit& edit) { return edit.value && edit.key.starts_with(fact::kEnd); }) &&
+      std::ranges::count(change.edits, fact::kStamp, &Edit::key) == 0;
+  if (!moves_end) {
+    began = desk_.now();
+    date_ = present_date();
+  }
+  SignedEntry entry = sign(change);
+  const Duration took = desk_.now() - began;
+  if (took <= kQuickDraft || std::ranges::none_of(change.edits, changes_table)) return entry;
+  date_ = present_date() + took;
+  if (moves_end) change = draft();
+  return sign(change);
+}
+
 DeskAnswer LogClient::decide(const Signer& signer, const std::function<Change()>& draft,
                              const std::function<bool()>& is_awaited) {
   for (const LocalTime end = local_now() + kContention;;) {
     read(DeskRequest::Kind::kSettle);
-    const LocalTime read_at = local_now();
-    Change change;
     std::exception_ptr refusal;
-    try {
-      change = draft();
-    } catch (const AlreadySo& already) {
-      change = already.fence();
-      refusal = std::current_exception();
-    }
+    const auto draft_or_fence = [&] {
+      try {
+        return draft();
+      } catch (const AlreadySo& already) {
+        refusal = std::current_exception();
+        return already.fence();
+      }
+    };
+    Change change;
+    SignedEntry entry = sign_in_time(change, draft_or_fence, signer);
     // A caller that is here now was here when the head was read, so its later commands follow this.
     if (!is_awaited()) return abandoned();
-    change.date = date_;
-    keep_past(log_.facts(), change.edits, date_);
-    change.nonce = SecretSource(random_seed()).next_number();
-    DeskAnswer answer =
-        propose({.kind = DeskRequest::Kind::kPropose, .entry = log_.draft(change, signer)},
-                refusal ? "" : change.summary);
+    DeskAnswer answer = propose({.kind = DeskRequest::Kind::kPropose, .entry = std::move(entry)},
+                                refusal ? "" : change.summary);
     const bool is_done = answer.outcome.kind == Outcome::Kind::kDone;
     if (is_done && refusal) std::rethrow_exception(refusal);
-    if (is_done && is_overdue(change, date_ + (local_now() - read_at))) {
+    if (is_done && is_overdue(change, present_date())) {
       answer.outcome = {Outcome::Kind::kUnknown,
                         "it is in the log, but was confirmed only after that time"};
       answer.summary = "every site knew in time of " + answer.summary;

@@ -49,12 +49,16 @@ class LogClient {
                    std::span<const std::string> lost = {});
 
   [[nodiscard]] const DecisionLog& log() const { return log_; }
-  /// The set's, as of the last read().
+  /// The set's, at the end of the last read(). While a change is drafted, it is that change's.
   [[nodiscard]] UtcTime date() const { return date_; }
   /// What the sources had told that server then.
   [[nodiscard]] const LeastLatencies& least_latencies() const { return least_latencies_; }
 
  private:
+  [[nodiscard]] UtcTime present_date() const { return told_date_ + (desk_.now() - told_at_); }
+  /// Drafts `change` and returns its entry, which is dated for the moment at which it is ready.
+  SignedEntry sign_in_time(Change& change, const std::function<Change()>& draft,
+                           const Signer& signer);
   DeskAnswer propose(const DeskRequest& request, std::string summary);
   DeskAnswer try_to_renew(const Authority& key, const std::function<Change()>& draft,
                           std::span<const std::string> lost);
@@ -63,6 +67,9 @@ class LogClient {
   Credentials ours_;
   DecisionLog log_;
   UtcTime date_{};
+  /// What the server last said, and when that came.
+  UtcTime told_date_{};
+  LocalTime told_at_{};
   LeastLatencies least_latencies_;
   /// A read has begun the log, and no answer has said so yet.
   bool has_begun_log_ = false;

@@ -23,8 +23,11 @@ class LogClientTest : public testing::Test, public MemberSet, public ServerDesk 
     if (request.kind == Asked::kPropose && at_next_proposal) {
       if (const auto answer = std::exchange(at_next_proposal, {})(request)) return *answer;
     }
-    return MemberSet::ask(north, std::move(request));
+    DeskAnswer answer = MemberSet::ask(north, std::move(request));
+    network.run_for(way_of_entry * answer.entries.size());
+    return answer;
   }
+  [[nodiscard]] LocalTime now() const override { return network.now; }
 
  protected:
   LogClientTest() {
@@ -45,6 +48,8 @@ class LogClientTest : public testing::Test, public MemberSet, public ServerDesk 
   Member& north = add("north", Role::kRelay);
   Member& south = add("south", Role::kRelay);
   LogClient client{*this, source.links.credentials()};
+  /// What each entry adds to the time that an answer takes to come.
+  Duration way_of_entry{};
   /// It may answer in the server's place.
   std::function<std::optional<DeskAnswer>(const DeskRequest&)> at_next_proposal;
 };
@@ -108,6 +113,38 @@ TEST_F(LogClientTest, NoKeeperVotesForASwitchAfterItsTime) {
   EXPECT_EQ(give(), kRefused);
   EXPECT_EQ(give(), kDone);
 }
+
+class EndOfMatch : public LogClientTest {
+ protected:
+  EndOfMatch() {
+    run(source, editing([](Rights& table) {
+          table.matches = {{"final", {"cup"}, {kTestDate - 1h, kTestDate + 1h}}};
+        }));
+  }
+
+  /// How far the end lies before the moment at which it is proposed.
+  Duration age_of_end(Duration drafting) {
+    UtcTime proposed{};
+    at_next_proposal = [&](const DeskRequest&) {
+      proposed = MemberSet::ask(north, {.kind = Asked::kRead}).date;
+      return std::nullopt;
+    };
+    const auto draft = [&] {
+      network.run_for(drafting);
+      return change_of_end(client.log().facts(), "final", {}, client.date());
+    };
+    EXPECT_EQ(client.decide(test_authority(), draft).outcome.kind, kDone);
+    return std::chrono::abs(proposed - client.log().facts().get<UtcTime>("end/final").value());
+  }
+};
+
+TEST_F(EndOfMatch, IsDatedAfterALongLogHasCome) {
+  run(source, [](const FactMap&) { return Change{.edits = {{"large", Bytes(100'000)}}}; });
+  way_of_entry = 500ms;
+  EXPECT_LT(age_of_end(0s), 100ms);
+}
+
+TEST_F(EndOfMatch, IsDatedAfterASlowDraft) { EXPECT_LT(age_of_end(5s), 100ms); }
 
 TEST_F(LogClientTest, NamesTheSourcesThatLackAChange) {
   const auto decide = [&] { return client.decide(test_authority(), [] { return Change{}; }); };

@@ -4,6 +4,7 @@
 #include "app/keys/server_list.h"
 #include "core/crypto/sources_secret.h"
 #include "core/host/reception.h"
+#include "os/net/os_clock.h"
 
 namespace lockstep {
 
@@ -11,6 +12,8 @@ std::optional<Duration> latency_in(const Description& feed) {
   const bool carries_it = feed.state == NodeState::kLive || feed.state == NodeState::kStandby;
   return carries_it ? std::optional(feed.latency) : std::nullopt;
 }
+
+LocalTime ServerDesk::now() const { return local_now(); }
 
 void ServerDesk::mind_key(const std::filesystem::path& key_file, const PublicKey& authority) {
   authority_ = authority;

@@ -20,6 +20,8 @@ class ServerDesk {
   using Latencies = std::map<std::string, std::optional<Duration>>;
   /// A feed has one only if the server says that it carries that feed now.
   virtual Latencies latencies_of(const std::set<std::string>& /*feeds*/) { return {}; }
+  /// The clock by which its answers age.
+  [[nodiscard]] virtual LocalTime now() const;
 
   /// Requests then bring the LogMark that lies beside this key, and answers leave one there.
   void mind_key(const std::filesystem::path& key_file, const PublicKey& authority);

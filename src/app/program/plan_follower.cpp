@@ -194,7 +194,7 @@ bool PlanFollower::has_revoked_signer() const {
 }
 
 std::optional<SealedPart> PlanFollower::new_part() const {
-  std::optional<SealedPart> part = host_.control().own_part();
+  const std::optional<SealedPart>& part = host_.control().own_part();
   if (!has_revoked_signer()) return part && part->version > applied_.version ? part : std::nullopt;
   // An earlier one is news too, since the later has fallen with its operator's key.
   if (part && !part->is_outdated) return part;

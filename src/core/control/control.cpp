@@ -15,6 +15,10 @@ constexpr Duration kLongestTail = 15s;
 /// For a control that nobody waits for.
 constexpr Duration kLongPatience = 30s;
 
+UtcTime version_of(const std::optional<SealedPart>& part) {
+  return part ? part->version : UtcTime{};
+}
+
 }  // namespace
 
 Control::Control(Links& links, EventSink& events, const SecretSeed& seed, ControlHooks hooks)
@@ -160,6 +164,9 @@ void Control::put_into_force(LocalTime now, const Position& position, const Fact
   const std::shared_ptr<const Decisions> before = decisions_;
   decisions_ = std::make_shared<Decisions>(position, facts, before.get());
   if (table() != before->table() || has_lost_rights_) index_rights();
+  if (table() != before->table()) end_warnings_.clear();
+  const std::string own = fact::key(fact::kForHost, key_name(around_.own().name), {});
+  if (!before->facts().edits_towards(facts, own).empty()) parts_.reset();
   if (around_.own().role == Role::kSource) {
     notices_.note_log(now, around_.date(now), log()->entries());
     history_ = std::make_shared<DecisionHistory>(decisions_, log()->traces(), history_);
@@ -206,6 +213,14 @@ Policy Control::policy_for(const std::string& feed, UtcTime date) const {
                                          history_ ? history_->end_moved_at() : UtcTime{});
   policy.notices = notices_;
   return policy;
+}
+
+const std::optional<std::string>& Control::warning_of_end(const std::string& feed,
+                                                          UtcTime date) const {
+  const auto [known, is_new] = end_warnings_.try_emplace(feed);
+  if (is_new || !known->second.holds.contains(date))
+    known->second = decisions_->warning_of_end(feed, date);
+  return known->second.text;
 }
 
 void Control::note_latency(const std::string& feed, Duration latency) {
@@ -271,7 +286,7 @@ bool Control::has_seen_match_out(const std::string& feed, UtcTime date) const {
          });
 }
 
-std::optional<SealedPart> Control::own_part() const {
+Control::Parts Control::verified_parts() const {
   const std::string name(key_name(around_.own().name));
   const auto genuine = [&](const std::vector<ControlRecord>& pages) {
     const auto is_own = [&](const ControlRecord& page) {
@@ -279,15 +294,16 @@ std::optional<SealedPart> Control::own_part() const {
     };
     return std::ranges::all_of(pages, is_own) ? SealedPart::from_pages(pages) : std::nullopt;
   };
-  const auto version = [](const std::optional<SealedPart>& part) {
-    return part ? part->version : UtcTime{};
-  };
   const auto noticed = std::views::values(noticed_);
-  std::optional<SealedPart> owners = std::max(
-      genuine(decisions_->part_pages(name, false)), genuine({noticed.begin(), noticed.end()}),
-      [&](const auto& one, const auto& other) { return version(one) < version(other); });
-  std::optional<SealedPart> operators = genuine(decisions_->part_pages(name, true));
-  if (version(operators) <= version(owners)) return owners;
+  return {std::ranges::max(genuine(decisions_->part_pages(name, false)),
+                           genuine({noticed.begin(), noticed.end()}), {}, version_of),
+          genuine(decisions_->part_pages(name, true))};
+}
+
+const std::optional<SealedPart>& Control::own_part() const {
+  if (!parts_) parts_ = verified_parts();
+  auto& [owners, operators] = *parts_;
+  if (version_of(operators) <= version_of(owners)) return owners;
   if (!revoked_.covers(operators->signed_by, operators->signer_issued.value_or(UtcTime{})))
     return operators;
   if (owners) owners->is_outdated = true;

@@ -76,13 +76,16 @@ class Control {
   [[nodiscard]] const DecisionLog* log() const { return replica_ ? &replica_->log() : nullptr; }
 
   [[nodiscard]] Policy policy_for(const std::string& feed, UtcTime date = {}) const;
+  /// As Decisions::EndWarning::text. It is worked out again only when that may have changed.
+  [[nodiscard]] const std::optional<std::string>& warning_of_end(const std::string& feed,
+                                                                 UtcTime date) const;
   /// Whether this edge's right to `feed` is running out at `date` because its match is over.
   [[nodiscard]] bool has_seen_match_out(const std::string& feed, UtcTime date) const;
   /// The latency that the feed's source signs, on which the end of a right to a match depends.
   void note_latency(const std::string& feed, Duration latency);
 
   /// This host's latest part of the plan, but for one by an operator who is revoked.
-  [[nodiscard]] std::optional<SealedPart> own_part() const;
+  [[nodiscard]] const std::optional<SealedPart>& own_part() const;
   /// At an edge, whether that is the last that its servers have. It asks them. At a server, whether
   /// it has held all that another does, at some time since it started.
   bool has_caught_up(LocalTime now) {
@@ -127,7 +130,14 @@ class Control {
     DeskReply reply;
   };
 
+  /// The latest genuine ones.
+  struct Parts {
+    std::optional<SealedPart> owners;
+    std::optional<SealedPart> operators;
+  };
+
   Saving& saving(Store store);
+  [[nodiscard]] Parts verified_parts() const;
   void offer(LocalTime now, const ControlRecord& revocation);
   void accept(LocalTime now, const ControlRecord& revocation);
   /// Throws std::runtime_error, and takes none, if one cannot be taken.
@@ -174,6 +184,10 @@ class Control {
   mutable std::shared_ptr<const Revocations> revocations_;
   /// By page, the last part that came as a notice.
   std::map<std::string, ControlRecord> noticed_;
+  /// Nothing until they are asked for.
+  mutable std::optional<Parts> parts_;
+  /// By feed, for the table in force.
+  mutable std::map<std::string, Decisions::EndWarning> end_warnings_;
   std::vector<Revoking> revokers_;
   std::array<std::uint64_t, kStores.size()> stored_at_once_{};
   std::string lost_change_;

@@ -173,6 +173,7 @@ void Control::handle_notice(LocalTime now, ByteView notice) {
   }
   if (record->version > held) noticed_.clear();
   noticed_[record->subject] = *record;
+  parts_.reset();
 }
 
 }  // namespace lockstep

@@ -543,7 +543,7 @@ TEST_F(ControlTest, AMatchIsExtendedAndEndedWithItsRights) {
         table.matches = {planned};
         table.match_grants = {{"final", {"oslo"}}};
       }));
-  const auto warning = [&] { return source.control.decisions()->warning_of_end("cup", kTestDate); };
+  const auto warning = [&] { return source.control.warning_of_end("cup", kTestDate); };
   const auto may_play_at = [&](UtcTime date) {
     network.run_for(1s);
     return oslo.control.rights().allows(oslo.id(), "cup", date);
@@ -559,6 +559,21 @@ TEST_F(ControlTest, AMatchIsExtendedAndEndedWithItsRights) {
   EXPECT_FALSE(may_play_at(kTestDate + 30s));
   EXPECT_THAT(ask(source, {.kind = Asked::kMoveEnd, .name = "semi"}).outcome.reason,
               HasSubstr("no match"));
+}
+
+TEST(EndWarning, SaysForWhichDatesItHolds) {
+  const UtcTime midnight = kTestDate + 24h;
+  const Rights table{.grants = {{"cup", {"oslo", "rome"}, {kTestDate, midnight}},
+                                {"cup", {"oslo"}, {midnight, midnight + 24h}}}};
+  const Decisions decisions({}, facts_of(table));
+  const Decisions::EndWarning before = decisions.warning_of_end("cup", midnight - 1h);
+  EXPECT_FALSE(before.text);
+  EXPECT_EQ(before.holds.until, midnight - 5min);
+  const Decisions::EndWarning during = decisions.warning_of_end("cup", midnight - 5min);
+  EXPECT_THAT(during.text.value_or(""), HasSubstr("rome"));
+  EXPECT_EQ(during.holds, (Period{midnight - 5min, midnight}));
+  EXPECT_EQ(decisions.warning_of_end("cup", midnight).holds,
+            (Period{midnight, midnight + 24h - 5min}));
 }
 
 TEST_F(ControlTest, OnlyARightThatRunsOutWithItsMatchLeavesViewersTheEnd) {

@@ -69,12 +69,11 @@ bool Decisions::was_ended(const Rights::Match& match, UtcTime end_moved_at) cons
 Policy Decisions::policy_for(std::string_view node, const std::string& feed, UtcTime date,
                              UtcTime end_moved_at) const {
   Policy policy{.off_air = is_off_air(feed, date), .membership = table_->membership};
-  Duration nearest = Duration::max();
-  for (const Rights::Match* match : matches_on(feed)) {
-    const Duration away = std::max(match->period.from - date, date - match->period.until);
-    if (away < nearest)
-      policy.awaits_match = date < match->period.from || was_ended(*match, end_moved_at);
-    nearest = std::min(nearest, away);
+  if (const auto matches = matches_on(feed); !matches.empty()) {
+    const Rights::Match* nearest = std::ranges::min(matches, {}, [date](const auto* match) {
+      return std::max(match->period.from - date, date - match->period.until);
+    });
+    policy.awaits_match = date < nearest->period.from || was_ended(*nearest, end_moved_at);
   }
   if (const auto pin = control(feed, RecordKind::kPin, key_name(node)); pin && pin->in_force)
     policy.pinned_to = node_id(pin->argument);
@@ -140,35 +139,48 @@ bool Decisions::is_between_matches(const std::string& feed, UtcTime date) const 
   return !matches_on(feed).empty() && !is_in_match(feed, date) && is_off_air(feed, date);
 }
 
-std::optional<std::string> Decisions::warning_of_end(const std::string& feed, UtcTime date) const {
-  if (!table()) return std::nullopt;
-  // A right that is shorter than the warning would be warned of from its start.
-  const auto is_ending = [date](const Period& period) {
-    return period.contains(date) && period.until <= date + kWarningTime &&
-           period.until - period.from > kWarningTime;
+Decisions::EndWarning Decisions::warning_of_end(const std::string& feed, UtcTime date) const {
+  EndWarning warning;
+  if (!table()) return warning;
+  const auto is_ending = [&, date](const Period& period) {
+    // A right that is shorter than the warning would be warned of from its start.
+    if (period.until - period.from <= kWarningTime) return false;
+    for (const UtcTime turn : {period.until - kWarningTime, period.until}) {
+      if (turn <= date) warning.holds.from = std::max(warning.holds.from, turn);
+      if (turn > date) warning.holds.until = std::min(warning.holds.until, turn);
+    }
+    return date < period.until && period.until <= date + kWarningTime;
   };
   for (const Rights::Match* match : matches_on(feed)) {
     if (!is_ending(match->period) ||
         std::ranges::count(table()->match_grants, match->name, &Rights::MatchGrant::match) == 0) {
       continue;
     }
-    return fmt::format(
+    warning.text = fmt::format(
         "the match {} ends at {}, and its rights with it: for extra time, run `lockstep extend`",
         match->name, date_text(match->period.until));
+    return warning;
   }
+  std::map<std::string, std::vector<NodeId>> edges_by_holder;
   for (const Rights::Grant& held : table()->grants) {
     if ((held.feed != feed && held.feed != kEvery) || !is_ending(held.period)) continue;
-    const auto goes_dark = [&](const std::string& edge) {
-      return !rights().allows(node_id(edge), feed, held.period.until);
+    if (edges_by_holder.empty()) {
+      for (const auto& [edge, holders] : table()->holders_by_edge()) {
+        for (const std::string& holder : holders) edges_by_holder[holder].push_back(node_id(edge));
+      }
+    }
+    const auto goes_dark = [&](NodeId edge) {
+      return !rights().allows(edge, feed, held.period.until);
     };
     for (const std::string& holder : held.holders) {
-      if (std::ranges::none_of(table()->edges_of(holder), goes_dark)) continue;
-      return fmt::format("the right of {}{} ends at {}: for longer, run `lockstep grant`", holder,
-                         held.holders.size() > 1 ? " and others" : "",
-                         date_text(held.period.until));
+      if (std::ranges::none_of(edges_by_holder[holder], goes_dark)) continue;
+      warning.text =
+          fmt::format("the right of {}{} ends at {}: for longer, run `lockstep grant`", holder,
+                      held.holders.size() > 1 ? " and others" : "", date_text(held.period.until));
+      return warning;
     }
   }
-  return std::nullopt;
+  return warning;
 }
 
 std::vector<ControlRecord> Decisions::part_pages(std::string_view host, bool is_by_operator) const {

@@ -12,6 +12,8 @@
 
 namespace lockstep {
 
+using MatchesByFeed = std::map<std::string, std::vector<const Rights::Match*>, std::less<>>;
+
 class Decisions {
  public:
   Decisions() : Decisions({}, {}) {}
@@ -46,9 +48,16 @@ class Decisions {
   [[nodiscard]] bool is_between_matches(const std::string& feed, UtcTime date) const;
   /// The matches on the feed.
   [[nodiscard]] std::span<const Rights::Match* const> matches_on(std::string_view feed) const;
-  /// In words, if rights to the feed end within five minutes.
-  [[nodiscard]] std::optional<std::string> warning_of_end(const std::string& feed,
-                                                          UtcTime date) const;
+  [[nodiscard]] const MatchesByFeed& matches() const { return table_->matches; }
+
+  struct EndWarning {
+    /// In words, if rights to the feed end within five minutes.
+    std::optional<std::string> text;
+    /// The dates for which this table gives the same.
+    Period holds;
+  };
+  /// It may go through every edge, so keep the result.
+  [[nodiscard]] EndWarning warning_of_end(const std::string& feed, UtcTime date) const;
 
   /// Nothing if it has none by that kind of key.
   [[nodiscard]] std::vector<ControlRecord> part_pages(std::string_view host,
@@ -67,7 +76,7 @@ class Decisions {
     std::shared_ptr<const Rights> rights;
     RightsIndex index;
     std::shared_ptr<const Membership> membership;
-    std::map<std::string, std::vector<const Rights::Match*>, std::less<>> matches;
+    MatchesByFeed matches;
   };
 
   /// Whether the operator has said that it is over, so that it cannot be overrunning.

@@ -29,18 +29,14 @@ Spans usable_for(const Rights::Match& match, const Spans& granted) {
   return granted.where(has_kick_off) | trimmed(granted, kLead, 0s);
 }
 
-/// Adds the edge's matches on the feed, and returns the times in which it draws that feed.
-Spans add_matches(const Decisions& decisions, NodeId edge, const std::string& feed,
-                  std::vector<ChannelOffer>& offers) {
+void add_matches(const Decisions& decisions, std::span<const Rights::Match* const> matches,
+                 NodeId edge, const std::string& feed, std::vector<ChannelOffer>& offers) {
   const Spans granted = spans_of(decisions.rights().grants_of_feed(edge, feed));
-  Spans drawn = granted;
-  for (const Rights::Match* match : decisions.matches_on(feed)) {
+  for (const Rights::Match* match : matches) {
     const bool is_bought = decisions.rights().has_match(edge, match->name);
     if (!is_bought && granted.empty()) continue;
     const std::vector<Period> breaks = breaks_in(decisions.facts(), feed, match->name);
-    const Spans off = spans_of(breaks);
-    const Spans on = spans_of(std::array{match->period}) - off;
-    if (is_bought) drawn = drawn | (spans_of(std::array{match->right()}) - trimmed(off, 0s, kLead));
+    const Spans on = spans_of(std::array{match->period}) - spans_of(breaks);
     for (const auto& [from, to] : is_bought ? on : (on & usable_for(*match, granted))) {
       const bool resumes = std::ranges::count(breaks, from, &Period::until) > 0;
       // A timed right lacks its last frames, so no twin can tell that it has stopped on the last.
@@ -48,35 +44,49 @@ Spans add_matches(const Decisions& decisions, NodeId edge, const std::string& fe
       offers.push_back({match->name, match->period.from, feed, {from, to}, resumes, is_cut_short});
     }
   }
-  return drawn;
+}
+
+/// The times in which the edge draws the feed.
+Spans times_drawn(const Decisions& decisions, NodeId edge, const std::string& feed) {
+  const Spans granted = spans_of(decisions.rights().grants_of_feed(edge, feed));
+  std::vector<Span> drawn(granted.begin(), granted.end());
+  for (const Rights::Match* match : decisions.matches_on(feed)) {
+    if (!decisions.rights().has_match(edge, match->name)) continue;
+    const Spans off = spans_of(breaks_in(decisions.facts(), feed, match->name));
+    std::ranges::copy(spans_of(std::array{match->right()}) - trimmed(off, 0s, kLead),
+                      std::back_inserter(drawn));
+  }
+  return Spans(std::move(drawn));
 }
 
 /// A feed that was to carry a match anyway is in hand at every site.
-UtcTime start_after(const PastFact& past, const ChannelOffer& offer) {
-  const UtcTime from = std::max(offer.period.from, past.date);
+UtcTime start_after(UtcTime date, std::span<const ChannelOffer* const> unfinished,
+                    const ChannelOffer& offer) {
+  const UtcTime from = std::max(offer.period.from, date);
   if (!offer.is_match()) return from;
-  UtcTime in_hand = past.date + kLead;
-  for (const ChannelOffer& former : past.offers) {
-    if (former.is_match() && former.feed == offer.feed && former.period.until > from)
-      in_hand = std::min(in_hand, former.period.from);
+  UtcTime in_hand = date + kLead;
+  for (const ChannelOffer* former : unfinished) {
+    if (former->is_match() && former->feed == offer.feed && former->period.until > from)
+      in_hand = std::min(in_hand, former->period.from);
   }
   return std::max(from, in_hand);
 }
 
 }  // namespace
 
-std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::string_view edge,
-                                          std::span<const std::string> feeds,
+std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, const MatchesByFeed& matches,
+                                          std::string_view edge, std::span<const std::string> feeds,
                                           std::span<const Turn> switches) {
-  std::set<std::string> all(feeds.begin(), feeds.end());
-  for (const Turn& order : switches) all.insert(order.feed);
+  const std::set<std::string_view> taken(feeds.begin(), feeds.end());
   std::vector<ChannelOffer> offers;
-  std::vector<ChannelOffer> not_taken;
-  for (const std::string& feed : all) {
-    const Spans drawn = add_matches(decisions, node_id(edge), feed,
-                                    std::ranges::count(feeds, feed) > 0 ? offers : not_taken);
-    if (std::ranges::count(switches, feed, &Turn::feed) == 0) continue;
-    for (const auto& [from, to] : drawn) offers.push_back({.feed = feed, .period = {from, to}});
+  for (const auto& [feed, its] : matches) {
+    if (taken.contains(feed)) add_matches(decisions, its, node_id(edge), feed, offers);
+  }
+  std::set<std::string> named;
+  for (const Turn& order : switches) named.insert(order.feed);
+  for (const std::string& feed : named) {
+    for (const auto& [from, to] : times_drawn(decisions, node_id(edge), feed))
+      offers.push_back({.feed = feed, .period = {from, to}});
   }
   return offers;
 }
@@ -90,21 +100,29 @@ std::vector<ChannelOffer> offers_after(const PastFact& past, std::span<const Cha
            });
   };
   std::vector<ChannelOffer> offers;
-  for (ChannelOffer offer : past.offers) {
-    offer.period.until = std::min(offer.period.until, past.date);
-    if (has_past(offer) && offer.period.from < offer.period.until) offers.push_back(offer);
+  std::vector<const ChannelOffer*> unfinished;
+  // The places of those that last until the change, since the table may go on with them.
+  std::vector<size_t> open;
+  for (const ChannelOffer& former : past.offers) {
+    if (former.period.until > past.date) unfinished.push_back(&former);
+    const UtcTime until = std::min(former.period.until, past.date);
+    if (!has_past(former) || former.period.from >= until) continue;
+    if (until == past.date) open.push_back(offers.size());
+    offers.emplace_back(former).period.until = until;
   }
   for (ChannelOffer offer : by_table) {
-    const UtcTime start = has_past(offer) ? start_after(past, offer) : offer.period.from;
+    const UtcTime start =
+        has_past(offer) ? start_after(past.date, unfinished, offer) : offer.period.from;
     if (std::exchange(offer.period.from, start) != start) offer.resumes = false;
     if (offer.period.from >= offer.period.until) continue;
-    const auto goes_on = [&](const ChannelOffer& former) {
+    const auto goes_on = [&](size_t place) {
+      const ChannelOffer& former = offers[place];
       return former.period.until == offer.period.from && former.feed == offer.feed &&
              former.match == offer.match && former.kick_off == offer.kick_off;
     };
-    if (const auto former = std::ranges::find_if(offers, goes_on); former != offers.end()) {
-      former->period.until = offer.period.until;
-      former->is_withdrawn = false;
+    if (const auto former = std::ranges::find_if(open, goes_on); former != open.end()) {
+      offers[*former].period.until = offer.period.until;
+      offers[*former].is_withdrawn = false;
     } else {
       offers.push_back(std::move(offer));
     }

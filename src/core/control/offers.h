@@ -43,9 +43,10 @@ struct PastFact {
   static auto fields(auto& self) { return std::tie(self.date, self.offers); }
 };
 
-/// By the table alone: the matches on `feeds`, and the rights to the feeds of `switches`.
-std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, std::string_view edge,
-                                          std::span<const std::string> feeds,
+/// By the table alone: those of its `matches` that are on `feeds`, and the rights to the feeds of
+/// `switches`.
+std::vector<ChannelOffer> offers_by_table(const Decisions& decisions, const MatchesByFeed& matches,
+                                          std::string_view edge, std::span<const std::string> feeds,
                                           std::span<const Turn> switches);
 
 /// The offers of `past` until its date, and of the table from then on. A match that the change

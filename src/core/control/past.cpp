@@ -78,17 +78,17 @@ Outlook outlook_of(std::span<const ChannelOffer> offers, std::span<const Turn> s
   return outlook;
 }
 
-/// One edge's part in a change. Edges with the same rights and switches have the same.
+/// One edge's part in a change.
 struct Channel {
-  std::vector<std::string> feeds;
+  std::span<const std::string> feeds;
   std::vector<Turn> switches;
   /// After the change.
   std::vector<ChannelOffer> by_table;
   PastFact stored;
   PastFact whole_past;
 
-  static auto fields(auto& self) {
-    return std::tie(self.feeds, self.switches, self.by_table, self.stored, self.whole_past);
+  [[nodiscard]] bool keeps_its_offers() const {
+    return offers_after(stored, by_table, switches) == offers_after(whole_past, by_table, switches);
   }
 
   /// Only the edge's own file has the order of its feeds, so each of any two is tried as the first.
@@ -102,8 +102,7 @@ struct Channel {
 
   /// As little of the past as has the effect of all of it. Nothing if what is stored will do.
   [[nodiscard]] std::optional<PastFact> past_to_store() const {
-    if (offers_after(stored, by_table, switches) == offers_after(whole_past, by_table, switches))
-      return std::nullopt;
+    if (keeps_its_offers()) return std::nullopt;
     const std::array<Outlook, 2> wanted = outlooks_with(whole_past);
     if (outlooks_with(stored) == wanted) return std::nullopt;
     for (Duration back = kStillPlaying;; back *= 2) {
@@ -117,8 +116,8 @@ struct Channel {
 };
 
 /// By edge. Without a plan there are no matches, and only a switch gives an edge a past.
-std::map<std::string, std::vector<std::string>> feeds_of_edges(const Decisions& decisions) {
-  std::map<std::string, std::vector<std::string>> feeds;
+std::map<std::string, std::span<const std::string>> feeds_of_edges(const Decisions& decisions) {
+  std::map<std::string, std::span<const std::string>> feeds;
   for (const auto& [order, edges] : switches_in(decisions.facts())) {
     for (const std::string& edge : edges) feeds[edge];
   }
@@ -129,19 +128,119 @@ std::map<std::string, std::vector<std::string>> feeds_of_edges(const Decisions& 
   return feeds;
 }
 
-PastFact whole_past_of(const std::string& edge, std::span<const std::string> feeds,
-                       const Decisions& before, const Decisions& changed, UtcTime date) {
-  const std::vector<Turn> switches = switches_of(before.facts(), edge);
-  PastFact past{date, offers_after(PastFact::of(before.facts(), edge),
-                                   offers_by_table(before, edge, feeds, switches), switches)};
-  std::erase_if(past.offers,
-                [&](const ChannelOffer& offer) { return offer.period.from >= date + kLead; });
-  for (ChannelOffer& offer : past.offers) {
-    offer.is_withdrawn |= offer.period.from < date && date < offer.period.until &&
-                          !changed.rights().allows(node_id(edge), offer.feed, date - 1ns);
+/// The decisions before a change, or after it.
+class Side {
+ public:
+  Side(const Decisions& its, const Decisions& other, UtcTime date)
+      : decisions(its), edges(feeds_of_edges(its)) {
+    if (!its.table()) return;
+    std::map<std::string_view, const Rights::Match*> others;
+    if (other.table()) {
+      for (const Rights::Match& match : other.table()->matches) others[match.name] = &match;
+    }
+    for (const Rights::Match& match : its.table()->matches) {
+      // What is yet to be drawn is the table's to say, whichever past is stored.
+      if (match.period.from >= date + kLead) continue;
+      const Rights::Match* same = others[match.name];
+      const bool is_settled = match.period.until <= date && same != nullptr && *same == match &&
+                              std::ranges::all_of(match.feeds, [&](const std::string& feed) {
+                                return breaks_in(its.facts(), feed, match.name) ==
+                                       breaks_in(other.facts(), feed, match.name);
+                              });
+      for (const std::string& feed : match.feeds) {
+        begun[feed].push_back(&match);
+        if (!is_settled) unsettled[feed].push_back(&match);
+      }
+    }
   }
-  return past;
-}
+
+  /// Edges that have the same are offered the same.
+  [[nodiscard]] Digest likeness_of(const std::string& edge) const {
+    const std::span<const std::string> feeds = edges.at(edge);
+    return keyed_digest(
+        decisions.rights().digest_of_grants(node_id(edge)),
+        pack(std::vector(feeds.begin(), feeds.end()), switches_of(decisions.facts(), edge),
+             decisions.facts().edit_to_keep(PastFact::key(edge)).value));
+  }
+
+  const Decisions& decisions;
+  std::map<std::string, std::span<const std::string>> edges;
+  MatchesByFeed begun;
+  /// Those of them that are not over, or that the change alters.
+  MatchesByFeed unsettled;
+};
+
+/// Works out edges' pasts, once for all that are alike.
+class Pasts {
+ public:
+  Pasts(const Side& before, const Side& changed, UtcTime date)
+      : before_(before), changed_(changed), date_(date) {}
+
+  /// For `edge`, which takes on the past of `former`. Nothing if what is stored will do.
+  const std::optional<PastFact>& to_store(const std::string& former, const std::string& edge) {
+    const std::pair likeness(before_.likeness_of(former), changed_.likeness_of(edge));
+    const auto [known, is_new] = known_.try_emplace(likeness);
+    if (is_new) known->second = work_out(former, edge, likeness.first == likeness.second);
+    return known->second;
+  }
+  [[nodiscard]] size_t work() const { return work_; }
+
+ private:
+  std::optional<PastFact> work_out(const std::string& former, const std::string& edge,
+                                   bool has_same_grants) {
+    // Dates can go back. A stored past then reaches beyond the change, and any match may matter.
+    if (std::max(PastFact::of(before_.decisions.facts(), former).date,
+                 PastFact::of(changed_.decisions.facts(), edge).date) > date_) {
+      return channel_of(former, before_.decisions.matches(), edge, changed_.decisions.matches())
+          .past_to_store();
+    }
+    // With the same grants, a settled match is offered alike before and after.
+    if (has_same_grants &&
+        channel_of(former, before_.unsettled, edge, changed_.unsettled).keeps_its_offers())
+      return std::nullopt;
+    return channel_of(former, before_.begun, edge, changed_.begun).past_to_store();
+  }
+
+  std::vector<ChannelOffer> offers_of(const Side& side, const std::string& edge,
+                                      const MatchesByFeed& matches,
+                                      std::span<const Turn> switches) {
+    std::vector<ChannelOffer> offers =
+        offers_by_table(side.decisions, matches, edge, side.edges.at(edge), switches);
+    work_ += offers.size();
+    return offers;
+  }
+
+  PastFact whole_past_of(const std::string& edge, const MatchesByFeed& matches) {
+    const FactMap& facts = before_.decisions.facts();
+    const std::vector<Turn> switches = switches_of(facts, edge);
+    PastFact past{date_, offers_after(PastFact::of(facts, edge),
+                                      offers_of(before_, edge, matches, switches), switches)};
+    std::erase_if(past.offers,
+                  [&](const ChannelOffer& offer) { return offer.period.from >= date_ + kLead; });
+    for (ChannelOffer& offer : past.offers) {
+      offer.is_withdrawn |=
+          offer.period.from < date_ && date_ < offer.period.until &&
+          !changed_.decisions.rights().allows(node_id(edge), offer.feed, date_ - 1ns);
+    }
+    return past;
+  }
+
+  Channel channel_of(const std::string& former, const MatchesByFeed& former_matches,
+                     const std::string& edge, const MatchesByFeed& matches) {
+    Channel channel{.feeds = changed_.edges.at(edge),
+                    .switches = switches_of(changed_.decisions.facts(), edge),
+                    .stored = PastFact::of(changed_.decisions.facts(), edge),
+                    .whole_past = whole_past_of(former, former_matches)};
+    channel.by_table = offers_of(changed_, edge, matches, channel.switches);
+    return channel;
+  }
+
+  const Side& before_;
+  const Side& changed_;
+  UtcTime date_;
+  std::map<std::pair<Digest, Digest>, std::optional<PastFact>> known_;
+  size_t work_ = 0;
+};
 
 /// By edge, a host that its site had before the change. One that is new takes on that host's past.
 std::map<std::string, std::string> elder_twins(const Decisions& before, const Decisions& changed) {
@@ -157,28 +256,23 @@ std::map<std::string, std::string> elder_twins(const Decisions& before, const De
   return by_edge;
 }
 
-void keep_turns(const Decisions& before, const Decisions& changed, FactMap& after, UtcTime date) {
-  const auto former = feeds_of_edges(before);
-  const auto staying = feeds_of_edges(changed);
-  for (const auto& [edge, feeds] : former) {
-    if (!staying.contains(edge)) after.apply(std::array{Edit{PastFact::key(edge)}});
+size_t keep_turns(const Decisions& before, const Decisions& changed, FactMap& after, UtcTime date) {
+  const Side former(before, changed, date);
+  const Side staying(changed, before, date);
+  for (const auto& [edge, feeds] : former.edges) {
+    if (!staying.edges.contains(edge)) after.apply(std::array{Edit{PastFact::key(edge)}});
   }
   const std::map<std::string, std::string> elders = elder_twins(before, changed);
-  std::map<Digest, std::optional<PastFact>> worked_out;
-  for (const auto& [edge, feeds] : staying) {
-    auto own = former.find(edge);
-    if (own == former.end() && elders.contains(edge)) own = former.find(elders.at(edge));
-    if (own == former.end()) continue;
-    Channel channel{.feeds = feeds,
-                    .switches = switches_of(after, edge),
-                    .stored = PastFact::of(after, edge),
-                    .whole_past = whole_past_of(own->first, own->second, before, changed, date)};
-    channel.by_table = offers_by_table(changed, edge, channel.feeds, channel.switches);
-    const auto [known, is_new] = worked_out.try_emplace(digest_of(pack(channel)));
-    std::optional<PastFact>& past = known->second;
-    if (is_new) past = channel.past_to_store();
-    if (past) after.set(PastFact::key(edge), *past);
+  Pasts pasts(former, staying, date);
+  for (const auto& [edge, feeds] : staying.edges) {
+    auto own = former.edges.find(edge);
+    if (own == former.edges.end() && elders.contains(edge))
+      own = former.edges.find(elders.at(edge));
+    if (own == former.edges.end()) continue;
+    if (const std::optional<PastFact>& past = pasts.to_store(own->first, edge))
+      after.set(PastFact::key(edge), *past);
   }
+  return pasts.work();
 }
 
 }  // namespace
@@ -187,8 +281,8 @@ bool changes_table(const Edit& edit) {
   return edit.key.starts_with(fact::kTable) || edit.key.starts_with(fact::kEnd);
 }
 
-void keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date) {
-  if (std::ranges::none_of(edits, changes_table)) return;
+size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date) {
+  if (std::ranges::none_of(edits, changes_table)) return 0;
   FactMap plain = facts;
   plain.apply(edits);
   FactMap after = plain;
@@ -197,8 +291,9 @@ void keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date) {
   forget_breaks_of_former_matches(facts, after);
   const Decisions changed({}, after);
   keep_lapses(before, changed, after, date);
-  keep_turns(before, changed, after, date);
+  const size_t work = keep_turns(before, changed, after, date);
   std::ranges::move(plain.edits_towards(after), std::back_inserter(edits));
+  return work;
 }
 
 }  // namespace lockstep

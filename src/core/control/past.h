@@ -14,7 +14,8 @@ namespace lockstep {
 /// A match's end counts as part of the table.
 [[nodiscard]] bool changes_table(const Edit& edit);
 
-/// Adds those facts to `edits`, which are to be made to `facts` at `date`.
-void keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date);
+/// Adds those facts to `edits`, which are to be made to `facts` at `date`. Returns its work: how
+/// many offers of the table it has looked at.
+size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date);
 
 }  // namespace lockstep

@@ -8,6 +8,7 @@
 
 #include "core/base/host_name.h"
 #include "core/control/right_end.h"
+#include "core/log/format.h"
 
 namespace lockstep {
 namespace {
@@ -216,6 +217,21 @@ struct RightsIndex::Table {
     std::vector<std::tuple<std::string, Period, GrantExceptions>> feeds;
     /// By their places in the table.
     std::vector<bool> matches;
+    /// Of its feeds, and its matches' names.
+    Digest digest{};
+
+    [[nodiscard]] Digest digest_by(std::span<const Rights::Match> planned) const {
+      std::vector<std::string> names;
+      std::vector<Period> periods;
+      for (const auto& [name, period, exceptions] : feeds) {
+        names.push_back(name);
+        periods.push_back(period);
+      }
+      for (size_t place = 0; place < matches.size(); ++place) {
+        if (matches[place]) names.push_back(planned[place].name);
+      }
+      return digest_of(pack(names, periods));
+    }
   };
   struct Edge {
     std::vector<const Holder*> holders;
@@ -269,6 +285,7 @@ RightsIndex::RightsIndex(const Rights& rights, Latencies latencies)
       if (place != places.end()) granted[place->second] = true;
     }
   }
+  for (auto& [name, holder] : table->holders) holder.digest = holder.digest_by(rights.matches);
   if (const auto all = table->holders.find(std::string(kEvery)); all != table->holders.end())
     table->stranger.holders = {&all->second};
   const auto change = [&table](const std::string& edge, const auto& how) {
@@ -399,6 +416,17 @@ std::vector<Period> RightsIndex::grants_of_feed(NodeId edge, std::string_view fe
     }
   }
   return all;
+}
+
+Digest RightsIndex::digest_of_grants(NodeId edge) const {
+  std::vector<Digest> digests;
+  for (const Table::Holder* holder : table_->find(edge).holders) {
+    digests.push_back(holder->digest);
+    for (const auto& [name, period, exceptions] : holder->feeds) {
+      if (!exceptions.empty()) digests.push_back(digest_of(pack(name, edge, period, exceptions)));
+    }
+  }
+  return digest_of(pack(digests));
 }
 
 bool RightsIndex::has_match(NodeId edge, const std::string& match) const {

@@ -227,6 +227,8 @@ class RightsIndex {
   [[nodiscard]] std::vector<Period> grants_of_feed(NodeId edge, std::string_view feed) const;
   /// Whether it is granted that match by name.
   [[nodiscard]] bool has_match(NodeId edge, const std::string& match) const;
+  /// Edges with the same digest, in this index or another, are granted the same feeds and matches.
+  [[nodiscard]] Digest digest_of_grants(NodeId edge) const;
 
  private:
   struct Table;

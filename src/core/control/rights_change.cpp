@@ -12,75 +12,119 @@ namespace lockstep {
 namespace {
 
 using Holders = std::vector<std::string>;
-/// By feed.
-using Periods = std::map<std::string, std::set<Period>, std::less<>>;
+/// A grant of a feed or of a match.
+struct Held {
+  std::span<const std::string> feeds;
+  Period period;
+};
+
+/// Gives equal grants one number, whichever table they are from.
+class Catalogue {
+ public:
+  size_t number_of(std::span<const std::string> feeds, const Period& period) {
+    const auto [known, is_new] =
+        numbers_.try_emplace({period, {feeds.begin(), feeds.end()}}, all_.size());
+    if (is_new) all_.push_back({known->first.second, period});
+    return known->second;
+  }
+  [[nodiscard]] const Held& operator[](size_t number) const { return all_[number]; }
+
+ private:
+  std::map<std::pair<Period, std::vector<std::string>>, size_t> numbers_;
+  std::vector<Held> all_;
+};
+
+/// Numbers in a Catalogue, in order.
+using Numbers = std::vector<size_t>;
+/// A feed, and a period of it.
+using Right = std::pair<std::string_view, Period>;
 
 class Holdings {
  public:
-  explicit Holdings(const Rights& table) : by_edge(table.holders_by_edge()) {
-    for (const Rights::Grant& grant : table.grants) {
-      for (const std::string& holder : grant.holders)
-        by_holder_[holder].emplace_back(std::span(&grant.feed, 1), grant.period);
-    }
+  Holdings(const Rights& table, Catalogue& catalogue) : by_edge(table.holders_by_edge()) {
+    const auto add = [this](const Holders& holders, size_t number) {
+      for (const std::string& holder : holders) by_holder_[holder].push_back(number);
+    };
+    for (const Rights::Grant& grant : table.grants)
+      add(grant.holders, catalogue.number_of({&grant.feed, 1}, grant.period));
     for (const Rights::MatchGrant& grant : table.match_grants) {
-      const Rights::Match* match = table.find_match(grant.match);
-      if (match == nullptr) continue;
-      for (const std::string& holder : grant.holders)
-        by_holder_[holder].emplace_back(match->feeds, match->right());
+      if (const Rights::Match* match = table.find_match(grant.match))
+        add(grant.holders, catalogue.number_of(match->feeds, match->right()));
     }
   }
 
-  [[nodiscard]] Periods of(const Holders& holders) const {
-    Periods periods;
+  [[nodiscard]] Numbers of(const Holders& holders) const {
+    Numbers numbers;
     for (const std::string& holder : holders) {
-      const auto held = by_holder_.find(holder);
-      if (held == by_holder_.end()) continue;
-      for (const auto& [feeds, period] : held->second) {
-        for (const std::string& feed : feeds) periods[feed].insert(period);
-      }
+      if (const auto held = by_holder_.find(holder); held != by_holder_.end())
+        std::ranges::copy(held->second, std::back_inserter(numbers));
     }
-    return periods;
+    std::ranges::sort(numbers);
+    numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+    return numbers;
   }
 
   std::map<std::string, Holders> by_edge;
 
  private:
-  std::map<std::string_view, std::vector<std::pair<std::span<const std::string>, Period>>>
-      by_holder_;
+  std::unordered_map<std::string_view, Numbers> by_holder_;
 };
 
-bool covers(const Periods& held, std::string_view feed, const Period& wanted) {
-  const auto is_enough = [&](const Period& period) { return period.covers(wanted); };
-  return std::ranges::any_of(std::array{feed, kEvery}, [&](std::string_view name) {
-    const auto periods = held.find(name);
-    return periods != held.end() &&
-           (periods->second.contains(wanted) || std::ranges::any_of(periods->second, is_enough));
-  });
-}
-
-void note_kept(RightChange& loss, const std::string& edge, const Periods& held) {
-  for (const auto& [feed, periods] : held) {
-    if (feed != loss.feed && feed != kEvery && loss.feed != kEvery) continue;
-    for (const Period& period : periods) {
-      // Matches that follow each other overlap by a few seconds, which is nothing kept.
-      if (loss.period.covers(period) || period.covers(loss.period))
-        loss.kept.push_back({{edge}, feed, period});
+/// The rights in `held` that no single one in `otherwise` covers.
+std::set<Right> uncovered(const Catalogue& catalogue, const Numbers& held,
+                          const Numbers& otherwise) {
+  Numbers different;
+  std::ranges::set_difference(held, otherwise, std::back_inserter(different));
+  std::set<Right> rights;
+  for (const size_t number : different) {
+    const auto& [feeds, period] = catalogue[number];
+    std::set<std::string_view> covered;
+    for (const size_t other : otherwise) {
+      const Held& wider = catalogue[other];
+      if (wider.period.covers(period)) covered.insert(wider.feeds.begin(), wider.feeds.end());
+    }
+    for (const std::string& feed : feeds) {
+      if (!covered.contains(feed) && !covered.contains(kEvery)) rights.emplace(feed, period);
     }
   }
+  return rights;
+}
+
+std::set<Right> kept_of(const RightChange& loss, const Catalogue& catalogue, const Numbers& held) {
+  std::set<Right> kept;
+  for (const size_t number : held) {
+    const auto& [feeds, period] = catalogue[number];
+    // Matches that follow each other overlap by a few seconds, which is nothing kept.
+    if (!loss.period.covers(period) && !period.covers(loss.period)) continue;
+    for (const std::string& feed : feeds) {
+      if (feed == loss.feed || feed == kEvery || loss.feed == kEvery) kept.emplace(feed, period);
+    }
+  }
+  return kept;
 }
 
 /// A wide right that gives way to narrower ones takes nothing from those who hold these.
-void find_kept(const Holdings& after, std::vector<RightChange>& changes) {
-  std::map<std::string, Periods> own;
-  for (const auto& [edge, holders] : after.by_edge) own[edge] = after.of(holders);
-  const std::string everyone(kEvery);
+void find_kept(const Catalogue& catalogue, const Holdings& after,
+               std::vector<RightChange>& changes) {
+  std::map<Holders, Numbers> alike;
   for (RightChange& loss : changes) {
     if (loss.is_gain) continue;
+    std::map<const Numbers*, std::set<Right>> known;
+    const auto note = [&](const std::string& edge) {
+      const auto holders = after.by_edge.find(edge);
+      if (holders == after.by_edge.end()) return;
+      const auto [held, is_first] = alike.try_emplace(holders->second);
+      if (is_first) held->second = after.of(holders->second);
+      const auto [kept, is_new] = known.try_emplace(&held->second);
+      if (is_new) kept->second = kept_of(loss, catalogue, held->second);
+      for (const auto& [feed, period] : kept->second)
+        loss.kept.push_back({{edge}, std::string(feed), period});
+    };
     if (std::ranges::count(loss.edges, kEvery) > 0) {
-      for (const auto& [edge, held] : own) note_kept(loss, edge, held);
+      for (const auto& [edge, holders] : after.by_edge) note(edge);
     } else {
-      for (const std::string& edge : loss.edges) note_kept(loss, edge, own[edge]);
-      note_kept(loss, everyone, own[everyone]);
+      std::ranges::for_each(loss.edges, note);
+      note(std::string(kEvery));
     }
   }
 }
@@ -106,7 +150,8 @@ Rights own_grants(FactMap facts, const FactMap& other) {
 }  // namespace
 
 std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
-  const std::array sides{Holdings(from), Holdings(to)};
+  Catalogue catalogue;
+  const std::array sides{Holdings(from, catalogue), Holdings(to, catalogue)};
   // Edges that have the same holders before and after are compared once.
   std::map<std::string, std::array<Holders, 2>> holders;
   for (const size_t side : {0, 1}) {
@@ -120,15 +165,12 @@ std::vector<RightChange> changes_between(const Rights& from, const Rights& to) {
     for (const size_t side : {0, 1}) {
       Holders others = both.at(1 - side);
       others.emplace_back(kEvery);
-      const Periods otherwise = sides.at(1 - side).of(others);
-      for (const auto& [feed, periods] : sides.at(side).of(both.at(side))) {
-        for (const Period& period : periods) {
-          if (!covers(otherwise, feed, period)) changes.push_back({edges, feed, period, side == 1});
-        }
-      }
+      for (const auto& [feed, period] :
+           uncovered(catalogue, sides.at(side).of(both.at(side)), sides.at(1 - side).of(others)))
+        changes.push_back({edges, std::string(feed), period, side == 1});
     }
   }
-  if (!std::ranges::all_of(changes, &RightChange::is_gain)) find_kept(sides[1], changes);
+  find_kept(catalogue, sides[1], changes);
   return changes;
 }
 

@@ -34,15 +34,25 @@ Schedule::Schedule(std::span<const ChannelOffer> offers, std::span<const Turn> s
     ranked.push_back(&offer);
   }
   for (const Turn& order : switches) times.insert(order.at);
+  std::unordered_map<std::string_view, size_t> places;
+  for (const std::string& feed : feeds) places.try_emplace(feed, places.size());
   std::ranges::stable_sort(ranked, {}, [&](const ChannelOffer* offer) {
-    return std::pair(offer->kick_off, std::ranges::find(feeds, offer->feed) - feeds.begin());
+    const auto place = places.find(offer->feed);
+    return std::pair(offer->kick_off, place != places.end() ? place->second : places.size());
   });
+  // By their places in `ranked`.
+  std::multimap<UtcTime, size_t> coming;
+  for (size_t place = 0; place < ranked.size(); ++place)
+    coming.emplace(ranked[place]->period.from, place);
+  std::set<size_t> begun;
   std::vector<const ChannelOffer*> live;
   for (const UtcTime now : times) {
     if (now > end) break;
+    for (; !coming.empty() && coming.begin()->first <= now; coming.erase(coming.begin()))
+      begun.insert(coming.begin()->second);
+    std::erase_if(begun, [&](size_t place) { return ranked[place]->period.until <= now; });
     live.clear();
-    std::ranges::copy_if(ranked, std::back_inserter(live),
-                         [now](const ChannelOffer* offer) { return offer->period.contains(now); });
+    for (const size_t place : begun) live.push_back(ranked[place]);
     if (const auto order = std::ranges::find(switches, now, &Turn::at); order != switches.end())
       obey(*order, live);
     review(now, live);
@@ -124,9 +134,9 @@ void Schedule::carry(const ChannelOffer& offer, UtcTime now) {
 std::vector<Turn> schedule_of(const Decisions& decisions, std::string_view edge,
                               std::span<const std::string> feeds, const std::string& first_feed) {
   const std::vector<Turn> switches = switches_of(decisions.facts(), edge);
-  const std::vector<ChannelOffer> offers =
-      offers_after(PastFact::of(decisions.facts(), edge),
-                   offers_by_table(decisions, edge, feeds, switches), switches);
+  const std::vector<ChannelOffer> offers = offers_after(
+      PastFact::of(decisions.facts(), edge),
+      offers_by_table(decisions, decisions.matches(), edge, feeds, switches), switches);
   std::vector<Turn> turns = Schedule(offers, switches, feeds).turns();
   if (first_feed.empty()) return turns;
 

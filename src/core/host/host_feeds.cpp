@@ -150,8 +150,7 @@ Duration Host::State::least_latency(const std::string& feed) const {
 Policy Host::State::policy_for(const std::string& feed) const {
   const UtcTime date = dates_.best(ticked_at_, feed_id(feed));
   Policy policy = control_.policy_for(feed, date);
-  if (role() == Role::kSource)
-    policy.warning_of_end = control_.decisions()->warning_of_end(feed, date);
+  if (role() == Role::kSource) policy.warning_of_end = control_.warning_of_end(feed, date);
   // No frame could meet it, so every site would go dark.
   if (policy.latency && policy.latency < least_latency(feed)) policy.latency = usable_latency(feed);
   return policy;

@@ -24,7 +24,8 @@ std::vector<Edit> FactMap::edits_towards(const FactMap& wanted, std::string_view
   }
   for (const auto& [key, value] : wanted.under(prefix)) {
     const auto held = map_.find(key);
-    if (held == map_.end() || *held->second != *value) edits.push_back({key, *value});
+    if (held == map_.end() || (held->second != value && *held->second != *value))
+      edits.push_back({key, *value});
   }
   return edits;
 }
