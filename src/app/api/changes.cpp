@@ -180,7 +180,8 @@ HttpResponse edit_rights(RightsEditor editor, const char* name, const char* memb
                           .is_forced = call.flag("force"),
                           .removes = call.flag("remove"),
                           .lists_others = false,
-                          .note = [&notes](const std::string& lines) { notes += lines; }};
+                          .note = [&notes](const std::string& lines) { notes += lines; },
+                          .keeps_matches = call.flag("keep_matches")};
   if (order.period.until <= order.period.from)
     throw ApiFailure(kBadRequest, "until must be after from");
   if (names.size() * order.members.size() > kMostRightsInAChange)

@@ -1,6 +1,7 @@
 #include "app/api/readings.h"
 
 #include "core/base/utc_text.h"
+#include "core/control/hubs.h"
 #include "core/control/mutes.h"
 
 namespace lockstep::api {
@@ -87,7 +88,7 @@ HttpResponse list_matches(const ApiCall& call) {
 
 HttpResponse list_rights(const ApiCall& call) {
   const auto state = call.backend.log.in_force();
-  const Rights& table = state->table();
+  const Rights table = without_hubs_groups(state->table());
   const auto shows = [&](const std::string& feed) {
     return feed == kEvery || call.token.covers(feed);
   };

@@ -4,6 +4,7 @@
 
 #include "app/api/failure.h"
 #include "core/control/fact_keys.h"
+#include "core/control/hubs.h"
 
 namespace lockstep {
 namespace {
@@ -68,6 +69,8 @@ void require_own_edits(const ApiToken& token, const FactMap& facts, std::span<co
   if (!token.is_limited()) return;
   std::set<std::string_view> sites;
   for (const Edit& edit : edits) {
+    // It follows from the rest.
+    if (is_for_takers(fact::word(edit.key, 2))) continue;
     if (edit.key.starts_with(fact::kControl)) {
       require_feed(token, fact::word(edit.key, 1));
     } else if (edit.key.starts_with(fact::kEnd)) {

@@ -11,6 +11,7 @@
 #include <algorithm>
 
 #include "app/apply/enrolled.h"
+#include "app/apply/objections.h"
 #include "app/apply/standing.h"
 #include "app/config/applied_plan.h"
 #include "app/console/log_client.h"
@@ -22,6 +23,7 @@
 #include "core/control/decisions.h"
 #include "core/control/file_review.h"
 #include "core/control/known_operators.h"
+#include "core/control/match_identity.h"
 #include "core/control/overlaps.h"
 #include "core/control/overlay.h"
 #include "core/control/plan_revocations.h"
@@ -75,6 +77,15 @@ void require_sound_date(UtcTime own, std::span<const UtcTime> of_servers) {
       date_text(std::ranges::max(of_servers))));
 }
 
+Rights with_moved_ends(const FactMap& facts) {
+  Rights table = table_in(facts).value_or(Rights::open_to_all());
+  for (Rights::Match& match : table.matches) {
+    UtcTime& end = match.period.until;
+    end = facts.get<UtcTime>(fact::key(fact::kEnd, match.name)).value_or(end);
+  }
+  return table;
+}
+
 class Application {
  public:
   Application(const Arguments& given, const Plan& plan, Document& document)
@@ -105,6 +116,7 @@ class Application {
     if (!new_revocations().empty()) {
       standing.changes += "  keys are revoked\n";
     }
+    if (!lost_decisions_.empty()) standing.changes += "  " + lost_decisions_;
     if (const std::string need = need_for_revocations(); !need.empty()) {
       standing.changes += "  " + need + "\n";
     }
@@ -116,20 +128,20 @@ class Application {
 
   /// Returns whether every host that answers has taken it.
   bool apply() {
-    if (const Standing standing = survey(); !given_.force && !standing.matches()) {
-      if (const std::string why = objection(); !why.empty()) {
-        print(standing, false, fmt::format("Nothing was changed, since {}:", why));
-        return false;
-      }
+    if (const Standing standing = survey(); !standing.matches() && must_refuse()) {
+      refuse(standing);
+      return false;
     }
+    named_ = undone();
     if (given_.keep_grants && !overlay_) {
       throw std::runtime_error(
           "nothing was changed, since the log does not show which rights are the last plan's");
     }
     if (!given_.force) require_sound_date(utc_now(), visit_.dates());
     recall_unconfirmed_revocations();
-    std::string notes = admit();
+    std::string notes = lost_decisions_ + admit();
     const UtcTime version = publish(notes);
+    fs::remove(refusal_file());
     const Outcome revoked = revoke();
     const Position& position = client_.log().position();
     const Expectation expectation(plan_, layout_, admitted_, visit_.key(), position);
@@ -164,6 +176,8 @@ class Application {
   [[nodiscard]] fs::path list_file() const {
     return Admissions::file_beside(layout_.admitting_key);
   }
+
+  [[nodiscard]] fs::path refusal_file() const { return list_file().replace_extension(".refused"); }
 
   [[nodiscard]] Admissions load_admitted() const {
     const std::optional<Admissions> list = Admissions::load(list_file());
@@ -232,16 +246,20 @@ class Application {
   }
 
   void lay_over_plan() {
-    if (!given_.force || given_.keep_grants)
-      overlay_ = lay_over(wanted_, client_.log(), admitted_.rights);
+    overlay_ = lay_over(wanted_, client_.log(), admitted_.rights, client_.date());
   }
 
-  [[nodiscard]] const Rights& next_table() const { return overlay_ ? overlay_->table : wanted_; }
+  [[nodiscard]] bool drops_overlay() const { return given_.force && !given_.keep_grants; }
+  [[nodiscard]] const Rights& next_table() const {
+    return overlay_ && !drops_overlay() ? overlay_->table : wanted_;
+  }
   /// Advice to force a plan must not cost the rights that lie over it.
   [[nodiscard]] std::string_view force_option() const {
     return rights_over_plan().empty() ? "--force" : "--force --keep-grants";
   }
-  [[nodiscard]] std::string rights_over_plan() const { return overlay_ ? overlay_->kept : ""; }
+  [[nodiscard]] std::string rights_over_plan() const {
+    return overlay_ && !drops_overlay() ? overlay_->kept : "";
+  }
 
   /// Or, before there are any, every source that could name them. Such servers may be gone already,
   /// and this plan revokes them.
@@ -290,19 +308,39 @@ class Application {
 
   static bool any_receipt(const PlanReceipt& /*receipt*/) { return true; }
 
-  /// A match keeps the end that a command has given it, unless the plan changes its times.
+  /// With the matches' ends as they are in force, before and after.
   [[nodiscard]] std::string changes() const {
-    Rights running = running_;
-    Rights wanted = next_table();
-    for (Rights::Match& match : running.matches) {
-      const auto end = facts_.get<UtcTime>(fact::key(fact::kEnd, match.name));
-      if (!end) continue;
-      const auto planned = std::ranges::find(wanted.matches, match.name, &Rights::Match::name);
-      if (planned != wanted.matches.end() && planned->period == match.period)
-        planned->period.until = *end;
-      match.period.until = *end;
-    }
-    return describe_plan_changes(running, wanted);
+    const Renames renames = renames_between(running_.matches, wanted_.matches);
+    const FactMap before = renamed(facts_, renames);
+    FactMap after = facts_;
+    after.apply(edits_for_next_table(facts_, next_table(), client_.date()));
+    std::string lines;
+    for (const auto& [former, later] : renames)
+      lines += fmt::format("  the match {} is now called {}\n", former, later);
+    return lines + describe_plan_changes(with_moved_ends(before), with_moved_ends(after));
+  }
+
+  /// Servers that have all lost their disks know only the plan, but running edges know more.
+  std::string describe_lost_decisions() {
+    const auto is_ahead = [this](const PlannedHost& host) {
+      const auto receipt = receipts_.find(node_id(host.name));
+      const Position& own = client_.log().position();
+      return host.role == Role::kEdge && receipt != receipts_.end() &&
+             receipt->second.position.has_keepers &&
+             std::tie(receipt->second.position.generation, receipt->second.position.edition) >
+                 std::tie(own.generation, own.edition);
+    };
+    if (std::ranges::none_of(plan_.hosts, is_ahead)) return {};
+    // They may only have heard of a command that has come since this one began.
+    client_.read(DeskRequest::Kind::kRead);
+    std::vector<std::string> names;
+    for (const PlannedHost& host : plan_.hosts | std::views::filter(is_ahead))
+      names.push_back(host.name);
+    if (names.empty()) return {};
+    return fmt::format(
+        "The servers lack decisions that are held at {}. Give the commands since the last plan "
+        "again.\n",
+        fmt::join(names, ", "));
   }
 
   Standing survey() {
@@ -314,6 +352,7 @@ class Application {
       if (host.state == State::kInForce) unchanged_.insert(node_id(host.name));
       if (host.state == State::kOwnFile && !given_.force) with_own_file_.insert(node_id(host.name));
     }
+    lost_decisions_ = describe_lost_decisions();
     std::string lines = changes();
     for (const auto& [name, issued] : unlisted()) {
       if (is_operator(name) && admitted_.find(name) == nullptr)
@@ -322,18 +361,49 @@ class Application {
     return {lines, hosts, rights_over_plan()};
   }
 
-  /// Why the plan needs --force, or nothing.
-  [[nodiscard]] std::string objection() const {
+  [[nodiscard]] Objections objections() const {
+    Objections all;
     if (const std::string change = unknown_change(); !change.empty()) {
-      return fmt::format(
-          "this folder does not know of {}. Put it in the plan, or add {} to make these changes",
-          change, force_option());
+      all.add_about(fmt::format("the plans of {} and {}", date_text(running_.planned_at),
+                                date_text(running_.applied_at)),
+                    "this folder does not know of " + change);
     }
-    if (!overlay_ || overlay_->undone.empty()) return {};
-    return fmt::format(
-        "the plan would undo what commands have done:\n{}Change the plan, or undo that by a "
-        "command, or add {} to make these changes",
-        overlay_->undone, force_option());
+    const Rights& table = overlay_ ? overlay_->table : wanted_;
+    if (!plan_.rights && table.is_open_to_all() && !running_.is_open_to_all())
+      all.add("the plan has no [[rights]]", "  every edge would get every feed\n");
+    if (overlay_) {
+      all.add("the plan would undo what commands have done", overlay_->undone);
+      all.add("two matches would share a feed", overlay_->overlaps);
+    }
+    all.add("extra time would make two matches share a feed",
+            describe_new_overlaps(facts_, edits_for_next_table(facts_, table, client_.date()),
+                                  client_.date()));
+    return all;
+  }
+
+  /// All that this run would undo if it went ahead.
+  [[nodiscard]] Objections undone() const {
+    Objections all = objections();
+    if (overlay_ && drops_overlay()) all.add_unworded(overlay_->kept);
+    return all;
+  }
+
+  [[nodiscard]] bool must_refuse() const {
+    if (!given_.force) return !objections().empty();
+    return exists(refusal_file()) && undone().goes_beyond(Objections::load(refusal_file()));
+  }
+
+  void refuse(Standing standing) const {
+    Objections all = objections();
+    if (given_.force) all.add_about("", "--force would now undo more than the last refusal listed");
+    standing.over_plan = overlay_ ? overlay_->kept : "";
+    all.add_unworded(standing.over_plan);
+    all.save(refusal_file());
+    print(
+        standing, false,
+        fmt::format("Nothing was changed, since {}Change the plan, or undo that by a command, or "
+                    "add {} to make these changes:",
+                    all.text(), standing.over_plan.empty() ? "--force" : "--force --keep-grants"));
   }
 
   /// What this folder has never heard of, and its plan could undo; or nothing.
@@ -593,9 +663,9 @@ class Application {
     const Edit plan = facts_.edit_to_keep(std::string(fact::kPlan));
     note_running_table();
     lay_over_plan();
-    const bool is_harmless =
-        plan == facts_.edit_to_keep(plan.key) && overlay_ && overlay_->undone.empty();
-    if (!is_harmless && (!given_.force || (given_.keep_grants && !overlay_))) {
+    const bool is_same_plan = plan == facts_.edit_to_keep(plan.key);
+    if ((!overlay_ && !drops_overlay()) || (!is_same_plan && !given_.force) ||
+        undone().goes_beyond(named_)) {
       throw std::runtime_error(
           "the plan is not applied, since someone has changed the rights meanwhile; try again");
     }
@@ -634,10 +704,12 @@ class Application {
     const auto draft = [&] {
       const FactMap& facts = client_.log().facts();
       const TableStamp now = facts.get<TableStamp>(fact::kStamp).value_or(TableStamp{});
-      if (now.serial != stamp_.value_or(TableStamp{}).serial) follow_commands();
+      if (now.serial != stamp_.value_or(TableStamp{}).serial ||
+          (facts.contains(fact::kPlan) && !facts.edits_towards(facts_, fact::kEnd).empty()))
+        follow_commands();
       Change change{.summary = with_remark("the plan is applied", given_.remark),
-                    .edits = edits_for_plan(facts, filed, next_table())};
-      if (!given_.force) refuse_overlaps(facts, change.edits, client_.date());
+                    .edits = edits_for_plan(facts, filed, next_table(), client_.date())};
+      if (drops_overlay()) change.stated.push_back({std::string(kDropsOverlay)});
       change.edits.insert(change.edits.end(), parts.begin(), parts.end());
       if (const std::uint16_t level = common_wire_level();
           level > facts.get<std::uint16_t>(fact::kWireLevel).value_or(0))
@@ -683,8 +755,12 @@ class Application {
   FactMap facts_;
   std::optional<TableStamp> stamp_;
   Rights running_;
-  /// Nothing if the plan's rights alone are to be in force.
+  /// Nothing if the last plan is unknown.
   std::optional<Overlay> overlay_;
+  /// What this run was to undo as it began.
+  Objections named_;
+  /// A line for the operator, or nothing.
+  std::string lost_decisions_;
   RevocationSet revoked_;
   /// The hosts that get no new part.
   std::set<NodeId> unchanged_;

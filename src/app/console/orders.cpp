@@ -132,6 +132,7 @@ Change change_of_rights(const LogClient& client, const std::string& author, Righ
   const FactMap& facts = client.log().facts();
   rights =
       table_in(facts).value_or(planned.empty() ? Rights::open_to_all() : planned.front().rights());
+  mind_unserved_takers(order, rights);
   RightsOrder dated = order;
   dated.date = client.date();
   Change change{.summary = edit_by_present_times(facts, rights, std::bind_front(editor, dated))};

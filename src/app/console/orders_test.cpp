@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/base/taker_name.h"
+#include "core/control/hubs.h"
 #include "core/control/overlay.h"
 #include "core/control/switches.h"
 #include "core/control/test_member.h"
@@ -406,7 +408,10 @@ TEST_F(OverThePlan, AWithdrawnRightUnderAnotherNameIsNoticed) {
   for (const auto& reword : std::vector<std::function<void()>>{
            [&] { plan.match_grants = {{"final", {"*"}}}; },
            [&] { plan.grant("cup", "rome", {kKickOff + 1h}); },
-           [&] { plan.matches.front().name = plan.match_grants.front().match = "last"; },
+           [&] {
+             plan.matches.front().name = plan.match_grants.front().match = "last";
+             plan.matches.front().period.from += 1min;
+           },
            [&] {
              plan.sites = {plan.region_as_site("south")};
              plan.match_grants = {{"final", {"south"}}};
@@ -441,6 +446,92 @@ TEST_F(OverThePlan, SoIsTheCopyOfAGrantThatWasWithdrawnSince) {
   EXPECT_THAT(overlay().undone, HasSubstr("withdrawn from oslo"));
   edit(owner, grant_rights, {"final", {"oslo"}});
   EXPECT_EQ(apply(), "");
+}
+
+TEST_F(OverThePlan, ARenamedMatchKeepsItsGrantsItsWithdrawalsAndItsEnd) {
+  edit(owner, grant_rights, {"final", {"oslo"}});
+  edit(owner, withdraw_rights, {"final", {"rome"}});
+  move_end("final", 30min, {});
+  plan.matches.front().name = plan.match_grants.front().match = "last";
+  EXPECT_EQ(apply(), "  last is granted to oslo\n  last is withdrawn from rome\n");
+  EXPECT_EQ(matches_in_force(client.log().facts()).at(0).period.until, kKickOff + 150min);
+}
+
+TEST_F(OverThePlan, AGrantOfAMatchsVeryTimesStaysWhenThatMoves) {
+  edit(owner, grant_rights, {"cup", {"oslo"}, plan.matches.front().right()});
+  plan.matches.front().period = {kKickOff + 24h, kKickOff + 26h};
+  apply();
+  EXPECT_TRUE(has("oslo"));
+  EXPECT_FALSE(has("oslo", "cup", kKickOff + 24h));
+}
+
+TEST_F(OverThePlan, AMatchThatIsGrantedAgainLeavesNoRestToOutlastIt) {
+  edit(owner, withdraw_rights, {"studio", {"rome"}});
+  edit(owner, grant_rights, {"final", {"rome"}});
+  EXPECT_EQ(apply(), "");
+}
+
+TEST_F(OverThePlan, AMemberThatWasTakenOutDoesNotReturnWithAGroupsNewName) {
+  plan.groups = {{"buyers", {"oslo", "rome"}}};
+  plan.match_grants = {{"final", {"buyers"}}};
+  apply();
+  edit(owner, define_group, {.name = "buyers", .members = {"oslo"}, .removes = true});
+  plan.groups.front().name = plan.match_grants.front().holders.front() = "partners";
+  EXPECT_THAT(overlay().undone, HasSubstr("withdrawn from oslo"));
+}
+
+TEST_F(OverThePlan, ASlotThatWasWithdrawnDoesNotReturnAtAnotherTime) {
+  plan.grant("studio", "oslo", {kKickOff, kKickOff + 1h});
+  apply();
+  edit(owner, withdraw_rights, {"studio", {"oslo"}});
+  plan.grants.front().period = {kKickOff + 5h, kKickOff + 6h};
+  EXPECT_THAT(overlay().undone, HasSubstr("withdrawn from oslo"));
+}
+
+TEST_F(OverThePlan, AGrantedFeedStaysInItsEdgesFile) {
+  plan.hosts.front().feeds = plan.feeds;
+  apply();
+  edit(owner, grant_rights, {"studio", {"oslo"}});
+  plan.hosts.front().feeds = {"cup"};
+  EXPECT_THAT(overlay().undone, HasSubstr("oslo would no longer take studio"));
+}
+
+/// Oslo is a hub for tv2 and rai.
+class AtAHub : public OverThePlan {
+ protected:
+  AtAHub() {
+    for (const char* site : {"rai", "tv2"}) {
+      const std::string host = taker_name(site, "oslo");
+      plan.hosts.push_back({.name = host, .site = site, .is_hub_taker = true});
+      plan.sites.push_back({site, {host}});
+    }
+    apply();
+  }
+};
+
+TEST_F(AtAHub, ItHasARightForAsLongAsOneOfItsTakersHas) {
+  edit(owner, grant_rights, {"final", {"tv2", "rai"}});
+  EXPECT_THROW(edit(owner, withdraw_rights, {"final", {"oslo"}}), std::runtime_error);
+  edit(owner, withdraw_rights, {"final", {"tv2", "oslo"}});
+  EXPECT_TRUE(has("oslo") && has("rai@oslo") && !has("tv2@oslo"));
+  edit(owner, withdraw_rights, {"final", {"rai"}});
+  EXPECT_FALSE(has("oslo"));
+}
+
+TEST_F(AtAHub, ItLosesWhatItHadForAThiefsTaker) {
+  edit(thief, grant_rights, {"final", {"tv2", "rai"}});
+  edit(owner, grant_rights, {"final", {"rai"}});
+  undo_theft();
+  EXPECT_TRUE(has("oslo") && has("rai@oslo") && !has("tv2@oslo"));
+}
+
+TEST_F(AtAHub, ATakerThatJoinsAGroupGetsOnlyItsLanguage) {
+  plan.groups = {{"english", {"rai"}}};
+  plan.selections["english"] = {{"cup", 0, {"eng"}}};
+  apply();
+  edit(owner, define_group, {"english", {"tv2"}});
+  EXPECT_THAT(selection_of(selections_by_taker(client.log().facts()), "tv2@oslo", "cup").audio,
+              ElementsAre("eng"));
 }
 
 TEST_F(OverThePlan, AChangeOfMembersMustBeInThePlan) {
@@ -512,6 +603,18 @@ TEST_F(OwnersRightsReversed, DoNotReturnToAMatchThatHasLeftThePlanSince) {
 TEST_F(OwnersRightsReversed, DoNotReturnAfterAPlanThatWasForced) {
   edit(thief, grant_rights, {"studio", {"rome"}});
   propose(plan);
+  undo_theft();
+  EXPECT_TRUE(has("rome") && !has("oslo"));
+}
+
+TEST_F(OwnersRightsReversed, DoNotReturnAfterAForcedPlanThatChangedNothing) {
+  plan.applied_at += 1s;
+  file = RightsFile::sign(plan, owner, plan.applied_at, file.as_previous());
+  signer = owner;
+  decide({}, [&](const LogClient& log, const std::string& /*author*/) {
+    return Change{.edits = edits_for_plan(log.log().facts(), file.read().value(), plan),
+                  .stated = {{std::string(kDropsOverlay)}}};
+  });
   undo_theft();
   EXPECT_TRUE(has("rome") && !has("oslo"));
 }

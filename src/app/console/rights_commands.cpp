@@ -162,7 +162,8 @@ void add_rights_commands(CLI::App& app) {
   granting->add_option("--until", given->until, "Likewise")->check(check_date);
   add_edit(
       add("withdraw", "Take a feed or a match from sites or edges", edit_rights<withdraw_rights>),
-      "FEED", "HOLDER", true);
+      "FEED", "HOLDER", true)
+      ->add_flag("--keep-matches", given->keeps_matches, "Take only the grants that name the feed");
   add_edit(add("site", "Say which edges are the hosts of a site", edit_rights<define_site>), "SITE",
            "EDGE", false);
   add_edit(add("group", "Put sites or edges into a group, which may hold rights",

@@ -4,7 +4,9 @@
 
 #include "app/config/document.h"
 #include "app/plan/names.h"
+#include "core/base/taker_name.h"
 #include "core/control/already_so.h"
+#include "core/control/hubs.h"
 
 namespace lockstep {
 namespace {
@@ -78,8 +80,14 @@ void grant_one(const RightsOrder& given, const std::string& name, Rights& rights
   if (is_match && rights.find_match(name)->period.until <= given.date)
     given.note(fmt::format("The match {} has ended, so this gives nothing unless it is extended.\n",
                            name));
-  if (is_match) return rights.match_grants.push_back({name, given.members});
-  rights.grants.push_back({name, given.members, given.period});
+  if (!is_match) return rights.grants.push_back({name, given.members, given.period});
+  rights.match_grants.push_back({name, given.members});
+  // What the withdrawal of one of its feeds had left would not follow the match's end.
+  const Rights::Match& match = *rights.find_match(name);
+  for (Rights::Grant& held : rights.grants) {
+    if (match.feeds.size() > 1 && held.period == match.right() && contains(match.feeds, held.feed))
+      std::erase_if(held.holders, [&](const auto& one) { return contains(given.members, one); });
+  }
 }
 
 /// Takes back what was granted as that match, and leaves the same feeds' other matches.
@@ -118,7 +126,40 @@ void mind_endless_matches(const RightsOrder& given, const std::string& feed, con
   refuse_unless_forced(given, "a match on that feed has no end yet", lines);
 }
 
+/// Whoever has the feed by name may mean only that grant, and not the matches that it has bought.
+void mind_bought_matches(const RightsOrder& given, const std::string& feed, const Rights& rights) {
+  std::set<std::string> by_name;
+  for (const Rights::Grant& held : rights.grants) {
+    if (held.feed == feed) by_name.insert(held.holders.begin(), held.holders.end());
+  }
+  std::string lines;
+  for (const Rights::MatchGrant& held : rights.match_grants) {
+    const Rights::Match* match = rights.find_match(held.match);
+    if (match == nullptr || match->period.until <= given.date || !contains(match->feeds, feed))
+      continue;
+    for (const std::string& holder : given.members) {
+      if (by_name.contains(holder) && contains(held.holders, holder))
+        lines += fmt::format("  {} loses {} of {}\n", holder, feed, match->name);
+    }
+  }
+  refuse_unless_forced(
+      given, "it would take matches too. To drop only the feed's grants, add --keep-matches",
+      lines);
+}
+
+void withdraw_grants_of_feed(const RightsOrder& given, const std::string& feed, Rights& rights) {
+  std::vector<Rights::MatchGrant> matches = std::exchange(rights.match_grants, {});
+  for (const std::string& holder : given.members) {
+    if (rights.withdraw(feed, holder)) continue;
+    throw AlreadySo(
+        fmt::format("nothing was changed, since {} is not granted to {} by name", feed, holder));
+  }
+  rights.match_grants = std::move(matches);
+}
+
 void withdraw_feed(const RightsOrder& given, const std::string& feed, Rights& rights) {
+  if (given.keeps_matches) return withdraw_grants_of_feed(given, feed, rights);
+  mind_bought_matches(given, feed, rights);
   mind_endless_matches(given, feed, rights);
   std::vector<std::string> unknown;
   for (const std::string& holder : given.members) {
@@ -136,6 +177,58 @@ void withdraw_feed(const RightsOrder& given, const std::string& feed, Rights& ri
         fmt::format("nothing was changed, since {} is not granted to {}; check the spelling", feed,
                     fmt::join(unknown, ", ")));
   }
+}
+
+/// Whether one of its own grants is of that match, or has that feed.
+bool holds(const Rights& rights, const std::string& holder, const std::string& name) {
+  Rights rest = rights;
+  return rights.find_match(name) != nullptr ? rest.withdraw_match(name, holder)
+                                            : rest.withdraw(name, holder);
+}
+
+/// A hub that is named beside its taker need have no right of its own. `rights` has no hubs'
+/// groups.
+void withdraw_one(RightsOrder given, const std::string& name, const Rights& before,
+                  Rights& rights) {
+  const std::vector<std::string> named = given.members;
+  std::erase_if(given.members, [&](const std::string& member) {
+    return std::ranges::count(before.groups, for_takers_of(member), &Rights::Group::name) > 0 &&
+           !holds(rights, member, name) && holds(before, for_takers_of(member), name);
+  });
+  if (given.members.empty() && !named.empty()) {
+    throw std::runtime_error(fmt::format(
+        "nothing was changed, since {} has {} only for its takers; withdraw it from those",
+        named.front(), name));
+  }
+  if (const auto* match = rights.find_match(name)) {
+    withdraw_match(given, *match, rights);
+  } else {
+    withdraw_feed(given, name, rights);
+  }
+}
+
+/// Only a taker at a hub can be held to a selection, and to only one for a feed.
+void mind_selections(const RightsOrder& given, const Rights& before, const Rights& after) {
+  if (!after.selections.contains(given.name)) return;
+  const std::set<std::string> takers = hub_takers_in(after);
+  const TakersSelections had = selections_by_taker(before);
+  const RightsIndex index(before);
+  std::set<std::string> lines;
+  for (const std::string& member : given.members) {
+    for (const std::string& edge : after.edges_of(member)) {
+      for (const Rights::Selection& one : after.selections.at(given.name)) {
+        if (!takers.contains(std::string(site_of_taker(edge)))) {
+          lines.insert(fmt::format("  {} would get the whole of {}\n", member, one.feed));
+        } else if (index.allows(node_id(edge), one.feed, std::nullopt) &&
+                   selection_of(had, edge, one.feed) != one) {
+          lines.insert(
+              fmt::format("  {} has {} with another program or audio\n", member, one.feed));
+        }
+      }
+    }
+  }
+  refuse_unless_forced(given, "that group's rights select a program or audio",
+                       fmt::to_string(fmt::join(lines, "")));
 }
 
 /// Refuses if any edge but those of `members` would gain or lose.
@@ -168,14 +261,22 @@ std::string grant_rights(const RightsOrder& given, Rights& rights) {
 }
 
 std::string withdraw_rights(const RightsOrder& given, Rights& rights) {
-  for (const std::string& name : split_at_commas(given.name)) {
-    if (const auto* match = rights.find_match(name)) {
-      withdraw_match(given, *match, rights);
-    } else {
-      withdraw_feed(given, name, rights);
-    }
+  const Rights before = rights;
+  rights = without_hubs_groups(std::move(rights));
+  for (const std::string& name : split_at_commas(given.name))
+    withdraw_one(given, name, before, rights);
+  std::string summary =
+      fmt::format("{} is withdrawn from {}", given.name, fmt::join(given.members, ", "));
+  if (given.keeps_matches) summary += ", but for matches";
+  if (!has_hubs_groups(before)) return summary;
+  rights = with_hubs_groups(std::move(rights), hub_takers_in(before));
+  for (const Rights::Group& group : rights.groups) {
+    if (!is_for_takers(group.name) || !contains(given.members, group.members.front())) continue;
+    const auto is_kept = std::bind_front(holds, std::cref(rights), group.name);
+    if (std::ranges::any_of(split_at_commas(given.name), is_kept))
+      summary += fmt::format("; {} keeps it for the takers that have it", group.members.front());
   }
-  return fmt::format("{} is withdrawn from {}", given.name, fmt::join(given.members, ", "));
+  return summary;
 }
 
 std::string define_group(const RightsOrder& given, Rights& rights) {
@@ -200,6 +301,7 @@ std::string define_group(const RightsOrder& given, Rights& rights) {
           fmt::format("nothing was changed, since {} is not in {}", member, given.name));
     }
   }
+  if (!given.removes) mind_selections(given, before, rights);
   mind_other_edges(given, before, rights);
   return fmt::format("the group {} {} {}", given.name, given.removes ? "no longer has" : "has",
                      fmt::join(given.members, ", "));
@@ -245,11 +347,18 @@ std::string trust_clocks(const RightsOrder& given, Rights& rights) {
                      fmt::join(given.members, ", "));
 }
 
+void mind_unserved_takers(const RightsOrder& given, const Rights& rights) {
+  const std::set<std::string> takers = hub_takers_in(rights);
+  if (takers.empty() || has_hubs_groups(rights)) return;
+  refuse_unless_forced(given,
+                       "a hub now has each right of its takers, and these had been kept from hubs",
+                       describe(changes_between(rights, with_hubs_groups(rights, takers))));
+}
+
 std::string warning_of_open_rights(const Rights& rights) {
-  const bool is_open = std::ranges::any_of(rights.grants, [](const Rights::Grant& held) {
-    return held.feed == kEvery && contains(held.holders, std::string(kEvery));
-  });
-  return is_open ? "Every site still has every feed. To end that, withdraw '*' '*'.\n" : "";
+  return rights.is_open_to_all()
+             ? "Every site still has every feed. To end that, withdraw '*' '*'.\n"
+             : "";
 }
 
 }  // namespace lockstep

@@ -20,6 +20,8 @@ struct RightsOrder {
   std::function<void(const std::string&)> note = [](const std::string& /*lines*/) {};
   /// The set's, or this machine's for a file. Rights that had ended by then stand in nobody's way.
   UtcTime date{};
+  /// A withdrawal takes only the grants that name the feed.
+  bool keeps_matches = false;
 };
 
 std::vector<std::string> split_at_commas(const std::string& text);
@@ -32,6 +34,9 @@ std::string withdraw_rights(const RightsOrder& given, Rights& rights);
 std::string define_group(const RightsOrder& given, Rights& rights);
 std::string define_site(const RightsOrder& given, Rights& rights);
 std::string trust_clocks(const RightsOrder& given, Rights& rights);
+
+/// For before any edit. In a table of 0.5.0, a withdrawal from a hub may be what stops its takers.
+void mind_unserved_takers(const RightsOrder& given, const Rights& rights);
 
 /// A line, if a grant of everything to everyone makes all others idle.
 std::string warning_of_open_rights(const Rights& rights);

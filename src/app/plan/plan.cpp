@@ -481,7 +481,11 @@ class PlanReader {
     const PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
     std::vector<std::string> hidden = host.feeds;
-    if (tables.find("takes", "")) hidden.clear();
+    // A taker may call a hub of the broadcaster's own for a feed before anyone is granted that.
+    const auto calls_it = [&](const auto& taker) { return contains(taker.second.via, host.name); };
+    if (tables.find("takes", "") ||
+        (!host.public_key && std::ranges::any_of(plan_.takers, calls_it)))
+      hidden.clear();
     std::erase_if(hidden, [&](const std::string& feed) {
       return feed == plan_.name || toml::node_view(tables.own.node())["feeds"][feed] ||
              rights.allows(node_id(host.name), feed, std::nullopt);

@@ -217,6 +217,10 @@ Rights table_to_sign(const Plan& plan) {
                            [&](const std::string& feed) { return contains(taker.second, feed); });
     }
   }
+  for (const auto& [name, taker] : plan.takers) {
+    if (const TrackSelection& own = taker.served.channel.selection; !own.is_whole_feed())
+      table.selections[name].push_back({std::string(kEvery), own.program, own.audio});
+  }
   table.feeds = plan.feeds;
   table.seal = plan.seal;
   table.opening_hours = plan.opening_hours;

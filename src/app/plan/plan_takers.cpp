@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 #include <sstream>
 
 #include "app/keys/key_file.h"
 #include "app/plan/names.h"
 #include "core/base/taker_name.h"
+#include "core/control/hubs.h"
 
 namespace lockstep {
 namespace {
@@ -27,13 +29,15 @@ std::string objection_to_name(const std::string& name, const Plan& plan) {
   return is_taken ? "a host or its site has this name; rename one of them" : "";
 }
 
-/// Without matches, nothing else would ever put a feed on its channel.
+/// No match will ever put such a feed on its channel.
 std::string first_feed_for(const std::string& taker, const PlannedHost& hub, const Plan& plan,
                            const RightsIndex& rights) {
   const auto first = std::ranges::find_if(hub.feeds, [&](const std::string& feed) {
-    return rights.allows(node_id(taker_name(taker, hub.name)), feed, std::nullopt);
+    const auto is_on_it = [&](const Rights::Match& match) { return contains(match.feeds, feed); };
+    return rights.allows(node_id(taker_name(taker, hub.name)), feed, std::nullopt) &&
+           std::ranges::none_of(plan.matches, is_on_it);
   });
-  return plan.matches.empty() && first != hub.feeds.end() ? *first : "";
+  return first != hub.feeds.end() ? *first : "";
 }
 
 PlannedTaker read_place(Section& section, const std::vector<std::string>& edges) {
@@ -86,6 +90,20 @@ std::pair<std::set<std::string>, std::set<std::string>> holders_of(Section& righ
   return {takers, others};
 }
 
+/// The hubs' files complain of what is wrong with it.
+TrackSelection selection_in(Section& right) {
+  TrackSelection stated;
+  for (const std::string& language : names_in(right, "audio"))
+    std::ignore = stated.add_language(language);
+  const auto program = right.find("program", "");
+  for (const Setting& item : program ? program->items() : std::vector<Setting>{}) {
+    const std::string text = item.node().value_or(std::string{});
+    stated.program = item.node().value_or(std::uint16_t{0});
+    std::from_chars(text.data(), std::to_address(text.end()), stated.program);
+  }
+  return stated;
+}
+
 std::string text_of(const std::vector<Setting>& selection) {
   std::ostringstream text;
   for (const Setting& setting : selection) {
@@ -97,7 +115,7 @@ std::string text_of(const std::vector<Setting>& selection) {
 
 }  // namespace
 
-void PlanTakers::read_selection(const Setting& right, const Plan& plan) {
+void PlanTakers::read_selection(const Setting& right, Plan& plan) {
   if (!right.node().is_table()) return;
   Section section(right);
   std::vector<Setting> selection;
@@ -112,7 +130,12 @@ void PlanTakers::read_selection(const Setting& right, const Plan& plan) {
         "right of its own",
         *others.begin()));
   }
+  const TrackSelection stated = selection_in(section);
   for (const std::string& feed : feeds_of(section, plan)) {
+    for (const std::string& holder : names_in(section, "to")) {
+      if (!stated.is_whole_feed())
+        plan.rights->selections[holder].push_back({feed, stated.program, stated.audio});
+    }
     for (const std::string& taker : takers)
       select(tables_.at(taker), feed, selection, right, taker);
   }
@@ -159,19 +182,8 @@ void PlanTakers::read(const Setting& tables, Plan& plan) {
 
 void PlanTakers::grant_to_hubs(Plan& plan) {
   if (!plan.rights || plan.takers.empty()) return;
-  const auto add_hubs = [&plan](std::vector<std::string>& holders) {
-    std::set<std::string> hubs;
-    for (const std::string& holder : holders) {
-      for (const std::string& host : plan.rights->edges_of(holder)) {
-        if (plan.takers.contains(std::string(site_of_taker(host)))) hubs.emplace(carrier_of(host));
-      }
-    }
-    for (const std::string& hub : hubs) {
-      if (!contains(holders, hub)) holders.push_back(hub);
-    }
-  };
-  for (Rights::Grant& grant : plan.rights->grants) add_hubs(grant.holders);
-  for (Rights::MatchGrant& grant : plan.rights->match_grants) add_hubs(grant.holders);
+  const auto names = std::views::keys(plan.takers);
+  plan.rights = with_hubs_groups(*std::move(plan.rights), {names.begin(), names.end()});
 }
 
 void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,

@@ -12,7 +12,7 @@ class PlanTakers {
   /// Adds them to `plan`, which has its hosts and feeds.
   void read(const Setting& tables, Plan& plan);
   /// Notes the `program` and `audio` of one of the [[rights]], which `plan` has.
-  void read_selection(const Setting& right, const Plan& plan);
+  void read_selection(const Setting& right, Plan& plan);
   /// A hub can pass on only what it has, so it gets each right that one of its takers gets.
   static void grant_to_hubs(Plan& plan);
   /// Writes a hub's [takers] into its file.

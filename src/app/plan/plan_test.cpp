@@ -599,7 +599,10 @@ TEST_F(PlanTest, RenewsKeysBeforeTheyExpire) {
 TEST_F(PlanTest, TakingAllRightsOutReplacesTheTableThatNodesHold) {
   run();
   text.erase(text.find("[[rights]]"));
-  EXPECT_THAT(run(), HasSubstr("every edge has every feed"));
+  EXPECT_THAT([&] { run(); }, refuses("every edge would get every feed"));
+  EXPECT_FALSE(may_have("lima", "match-b"));
+  text += "[[rights]]\nfeeds = '*'\nto = '*'\n";
+  run();
   EXPECT_TRUE(may_have("lima", "match-b"));
 }
 

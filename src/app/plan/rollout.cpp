@@ -496,8 +496,13 @@ class Roller {
     wanted.planned_at = serial_after(previous, now_);
     wanted.applied_at = last ? last->applied_at : UtcTime{};
     next_.rights = RightsFile::sign(wanted, authority_, wanted.planned_at, previous);
-    if (!plan_.rights && last && last->grants != wanted.grants)
-      rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
+    if (plan_.rights || !last || last->is_open_to_all()) return;
+    if (!running_) {
+      throw std::runtime_error(
+          "with no [[rights]], every edge would get every feed. Nothing was written. If that is "
+          "meant, give feeds = \"*\" to \"*\"; to grant nothing, write rights = [] at the top");
+    }
+    rollout.notes.emplace_back("With no [[rights]], every edge has every feed.");
   }
 
   /// Sources and relays get the signed records, and pass them on. Returns the line that names them.

@@ -154,14 +154,6 @@ void ChannelOutputs::hand_over(
       [&](Duration shift) { return has_more(lanes_.at(shift).switcher.turn().feed, shift); });
 }
 
-void ChannelOutputs::set_selections(
-    const std::map<std::string, TrackSelection, std::less<>>& selections) {
-  const std::scoped_lock lock(mutex_);
-  selections_.clear();
-  for (const auto& [feed, selection] : selections)
-    selections_[feed] = std::make_shared<const TrackSelection>(selection);
-}
-
 void ChannelOutputs::set_schedule(std::vector<Turn> turns) {
   if (turns == turns_) return;
   turns_ = std::move(turns);
@@ -251,7 +243,6 @@ ChannelLane::Outcome ChannelOutputs::offer(ChannelLane& lane, const std::string&
                       viewers_ && release.shift == 0s);
   }
   release.sites = {taker_};
-  if (selections_.contains(feed)) release.selection = selections_.at(feed);
   // SRT needs no numbers, which would cost a copy of each frame for each taker.
   return {lane.switcher.choose(feed, *release.frame)};
 }

@@ -33,8 +33,6 @@ class ChannelOutputs {
     const std::scoped_lock lock(mutex_);
     use(outputs_);
   }
-  /// By feed, in the place of what the URLs select.
-  void set_selections(const std::map<std::string, TrackSelection, std::less<>>& selections);
   void set_schedule(std::vector<Turn> turns);
   /// That of the schedule, so call it after set_schedule().
   void set_freshness(const Freshness& freshness);
@@ -115,7 +113,6 @@ class ChannelOutputs {
   std::optional<ChannelViewers> viewers_;
   bool has_outputs_ = false;
   bool has_twin_ = false;
-  std::map<std::string, std::shared_ptr<const TrackSelection>> selections_;
   std::vector<Turn> turns_;
   Freshness freshness_;
   std::map<Duration, ChannelLane> lanes_;

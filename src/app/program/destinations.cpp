@@ -85,10 +85,12 @@ void Destinations::set_outputs(const std::vector<StreamUrl>& outputs) {
   takers_.set_outputs(outputs);
 }
 
-void Destinations::set_rights(TakersRights rights) {
-  if (rights == takers_.rights()) return;
+void Destinations::set_rights(TakersRights rights,
+                              std::shared_ptr<const SelectionsBySite> selections) {
+  if (rights == takers_.rights() && selections == selections_) return;
   const std::scoped_lock lock(writing_);
   takers_.set_rights(std::move(rights));
+  selections_.swap(selections);
 }
 
 void Destinations::recall(const std::vector<ReceiverNote>& notes,
@@ -187,14 +189,14 @@ bool Destinations::output(const Cue& cue) {
   const std::scoped_lock lock(writing_);
   const std::vector<std::string_view> sites = takers_.admit(*frame, due - shift, shift);
   const bool is_late = local_now() > latest;
-  outputs_.write({frame, due, shift, is_late, latest, sites});
+  outputs_.write({frame, due, shift, is_late, latest, sites, false, selections_});
   if (channel_ != nullptr) {
     const bool is_held = !channel_->write(feed_, {frame, due, shift, is_late, latest});
     channel_holds_.try_emplace(shift, "the channel").first->second.note(events_, *frame, is_held);
   }
   for (const std::string_view site : sites) {
     if (const auto taker = taker_channels_.find(site); taker != taker_channels_.end())
-      taker->second->write(feed_, {frame, due, shift, is_late, latest});
+      taker->second->write(feed_, {frame, due, shift, is_late, latest, {}, false, selections_});
   }
   if (viewed() != nullptr && shift == 0s) {
     const bool is_given = viewed()->publish(has_no_past_ ? as_fresh_start(*frame) : frame, due);

@@ -36,7 +36,8 @@ class Destinations final : public FrameOutput {
     use(outputs_);
   }
   /// An output that names a site gets only the frames that were captured in that site's times.
-  void set_rights(TakersRights rights);
+  /// Both change at once, so that no frame goes out by a right without its selection.
+  void set_rights(TakersRights rights, std::shared_ptr<const SelectionsBySite> selections = {});
   // As in Outputs.
   void recall(const std::vector<ReceiverNote>& notes, const std::vector<OutputName>& names);
   std::vector<ReceiverNote> notes();
@@ -90,6 +91,7 @@ class Destinations final : public FrameOutput {
   std::string feed_;
   /// By shift.
   std::map<Duration, HoldLog> channel_holds_;
+  std::shared_ptr<const SelectionsBySite> selections_;
   TakerGate takers_{events_};
   std::vector<Duration> shifts_;
   std::optional<ViewedFeed> viewers_;

@@ -60,6 +60,7 @@ class FeedEnds {
     return feeds_.contains(feed) ? destinations(feed).take_deliveries()
                                  : std::vector<OutputDeliveries>{};
   }
+  HubTakers& takers() { return takers_; }
   [[nodiscard]] OutputStates output_states() const;
   /// Gives an edge's channel, and its takers', their schedules, and records the cuts.
   void run_channel(Host& host, const Config& config);

@@ -17,14 +17,20 @@ constexpr Duration kClosingTakes = 30s;
 
 void HubTakers::set(const std::vector<HubTaker>& takers) {
   const LocalTime now = local_now();
+  const std::scoped_lock lock(selecting_);
+  selections_.clear();
+  review_at_ = kLongAgo;
   std::map<std::string, Taker> former = std::exchange(takers_, {});
   for (const HubTaker& settings : takers) {
     const std::string& name = settings.name();
-    takers_[name] = {.settings = settings, .feeds = std::move(former[name].feeds)};
+    Taker& was = former[name];
+    const bool is_same = was.settings.first_feed == settings.first_feed;
+    takers_[name] = {.settings = settings,
+                     .feeds = std::move(was.feeds),
+                     .first_feed = is_same ? was.first_feed : settings.first_feed};
     former.erase(name);
     left_at_.erase(name);
     if (!channels_.contains(name)) channels_[name] = std::make_shared<ChannelOutputs>(log_, name);
-    channels_.at(name)->set_selections(settings.selections);
     channels_.at(name)->set_outputs({settings.channel}, nullptr, /*has_twin=*/false);
   }
   for (const auto& [name, taker] : former) {
@@ -38,9 +44,57 @@ void HubTakers::set(const std::vector<HubTaker>& takers) {
 
 std::vector<StreamUrl> HubTakers::outputs_of(const FeedConfig& feed) const {
   std::vector<StreamUrl> outputs = feed.outputs;
-  for (const auto& [name, taker] : takers_)
+  for (const auto& [name, taker] : takers_) {
     outputs.push_back(taker.settings.stream_of(feed.settings.name));
+    // A right's own comes with each frame, so that a change to it hangs up on nobody.
+    outputs.back().selection = taker.settings.channel.selection;
+  }
   return outputs;
+}
+
+std::shared_ptr<const SelectionsBySite> HubTakers::selections_of(
+    const std::string& feed, const std::shared_ptr<const Decisions>& decisions,
+    std::string_view edge) {
+  const std::scoped_lock lock(selecting_);
+  if (takers_.empty()) return nullptr;
+  if (std::exchange(selected_by_, decisions) != decisions) {
+    TakersSelections decided = selections_by_taker(decisions->facts());
+    if (decided != decided_) selections_.clear();
+    decided_ = std::move(decided);
+  }
+  std::shared_ptr<const SelectionsBySite>& known = selections_[feed];
+  if (known) return known;
+  SelectionsBySite all;
+  for (const auto& [site, taker] : takers_) {
+    TrackSelection selection = taker.settings.stream_of(feed).selection;
+    for (const std::string_view scope : {kEvery, std::string_view(feed)}) {
+      Rights::Selection stated = selection_of(decided_, taker_name(site, edge), scope);
+      if (stated.program != 0) selection.program = stated.program;
+      if (!stated.audio.empty()) selection.audio = std::move(stated.audio);
+    }
+    if (!selection.is_whole_feed()) all.emplace(site, std::move(selection));
+  }
+  return known = std::make_shared<const SelectionsBySite>(std::move(all));
+}
+
+// The file knows only the plan's rights, and a command may have given the taker others.
+void HubTakers::choose_first_feed(Taker& taker, NodeId id, const Decisions& decisions,
+                                  std::span<const std::string> feeds,
+                                  const std::map<std::string, UtcTime>& dates) {
+  const auto has_it = [&](const std::string& feed) {
+    if (!taker.feeds.contains(feed)) return false;
+    const UtcTime date = dates.at(feed);
+    return decisions.rights().allows_some(id, feed, {date - kReviewEvery, date + kReviewEvery});
+  };
+  const auto suits = [&](const std::string& feed) {
+    return has_it(feed) && decisions.matches_on(feed).empty();
+  };
+  std::string chosen = taker.settings.first_feed;
+  if (!has_it(chosen)) {
+    const auto other = std::ranges::find_if(feeds, suits);
+    chosen = has_it(taker.first_feed) || other == feeds.end() ? taker.first_feed : *other;
+  }
+  if (std::exchange(taker.first_feed, chosen) != chosen) taker.scheduled.ask_again();
 }
 
 void HubTakers::run_channels(LocalTime now, Host& host, std::string_view edge,
@@ -52,8 +106,7 @@ void HubTakers::run_channels(LocalTime now, Host& host, std::string_view edge,
     ChannelOutputs& channel = *channels_.at(site);
     const std::string name = taker_name(site, edge);
     if (const auto facts = taker.scheduled.follow(decisions, name, date)) {
-      channel.set_schedule(
-          schedule_of(*facts, name, host.listed_feeds(), taker.settings.first_feed));
+      channel.set_schedule(schedule_of(*facts, name, host.listed_feeds(), taker.first_feed));
     }
     channel.set_freshness(freshness);
     channel.advance(now);
@@ -71,7 +124,8 @@ void HubTakers::review_rights(LocalTime now, Host& host, std::string_view edge,
   review_at_ = now + kReviewEvery;
   const RightsIndex& rights = host.control().rights();
   std::map<std::string, UtcTime> dates;
-  for (const std::string& feed : host.listed_feeds()) dates[feed] = host.rights_date(now, feed);
+  const std::vector<std::string> feeds = host.listed_feeds();
+  for (const std::string& feed : feeds) dates[feed] = host.rights_date(now, feed);
   for (auto& [site, taker] : takers_) {
     const NodeId id = node_id(taker_name(site, edge));
     const std::set<std::string> before = std::exchange(taker.feeds, {});
@@ -82,6 +136,7 @@ void HubTakers::review_rights(LocalTime now, Host& host, std::string_view edge,
         dismiss(feed, site);
       }
     }
+    choose_first_feed(taker, id, *host.control().decisions(), feeds, dates);
     if (!before.empty() && taker.feeds.empty())
       channels_.at(site)->with_outputs([&site](Outputs& own) { own.dismiss_receivers(site); });
   }

@@ -111,9 +111,11 @@ void Runtime::feed_opened(LocalTime now, Node& node) {
         .status = std::bind_front(&Destinations::status, &destinations),
         .take_deliveries = [this, feed = node.feed()] { return ends_.take_deliveries(feed); },
         .set_rights =
-            [this, &destinations](TakersRights rights) {
+            [this, &destinations, feed = node.feed()](TakersRights rights) {
               rights.freshness = host_.control().freshness(local_now());
-              destinations.set_rights(std::move(rights));
+              destinations.set_rights(
+                  std::move(rights), ends_.takers().selections_of(feed, host_.control().decisions(),
+                                                                  key_name(config_.name())));
             }};
   } else if (config_.role() == Role::kSource) {
     readers.status = std::bind_front(&Runtime::review_content, this, node.feed());

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/control/hubs.h"
+
 namespace lockstep {
 
 std::string_view fact::word(std::string_view key, size_t place) {
@@ -110,13 +112,24 @@ void read_grants(const FactMap& facts, Rights& table) {
     table.match_grants.push_back({match, std::move(holders)});
 }
 
-}  // namespace
-
-std::string pass_for(const SecretSeed& seal, std::string_view feed) {
-  return fmt::format("{}/{:02x}", feed, fmt::join(keyed_digest(seal, bytes_of(feed)), ""));
+/// A hub is told of its takers' places in their sites, so their selections go there too.
+void set_selections(FactMap& facts, const Rights& table) {
+  if (table.selections.empty()) return;
+  for (auto [holder, selections] : table.selections) {
+    sort_and_merge(selections);
+    facts.set(fact::key(fact::kSelection, holder), selections);
+  }
+  const TakersSelections by_taker = selections_by_taker(table);
+  for (const Rights::Site& site : table.sites) {
+    for (const std::string& host : site.nodes) {
+      if (!by_taker.contains(host)) continue;
+      facts.apply(
+          std::array{Edit{fact::key(fact::kSite, site.name, host), pack(true, by_taker.at(host))}});
+    }
+  }
 }
 
-FactMap facts_of(const Rights& table) {
+FactMap facts_as_stated(const Rights& table) {
   FactMap facts;
   facts.set(std::string(fact::kPlan),
             PlanFact{table.is_complete, table.applied_at, table.planned_at});
@@ -135,6 +148,7 @@ FactMap facts_of(const Rights& table) {
     facts.set(fact::key(fact::kHours, site), hours);
   for (const auto& [name, title] : table.titles) facts.set(fact::key(fact::kTitle, name), title);
   for (const Rights::Site& site : table.sites) set_list(facts, fact::kSite, site.name, site.nodes);
+  set_selections(facts, table);
   for (const Rights::Group& group : table.groups)
     set_list(facts, fact::kGroup, group.name, group.members);
   for (const Rights::TrustedClock& clock : table.trusted_clocks)
@@ -158,6 +172,18 @@ FactMap facts_of(const Rights& table) {
     facts.set(fact::key(fact::kGrants, holder), grants);
   }
   return facts;
+}
+
+}  // namespace
+
+std::string pass_for(const SecretSeed& seal, std::string_view feed) {
+  return fmt::format("{}/{:02x}", feed, fmt::join(keyed_digest(seal, bytes_of(feed)), ""));
+}
+
+FactMap facts_of(const Rights& table) {
+  const std::set<std::string> takers = hub_takers_in(table);
+  if (takers.empty() && !has_hubs_groups(table)) return facts_as_stated(table);
+  return facts_as_stated(with_hubs_groups(table, takers));
 }
 
 std::optional<Rights> table_in(const FactMap& facts) {
@@ -187,6 +213,10 @@ std::optional<Rights> table_in(const FactMap& facts) {
   });
   for_each<std::string>(facts, fact::kHours, [&](std::string site, std::string hours) {
     table.opening_hours.emplace(std::move(site), std::move(hours));
+  });
+  using Selections = std::vector<Rights::Selection>;
+  for_each<Selections>(facts, fact::kSelection, [&](std::string holder, Selections selections) {
+    table.selections.emplace(std::move(holder), std::move(selections));
   });
   read_grants(facts, table);
   return table;

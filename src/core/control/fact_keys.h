@@ -8,11 +8,12 @@
 //   table/slate/FEED           the plan gives that feed a slate
 //   table/host/HOST            HostFact
 //   table/hub-taker/HOST       that host is a taker at a hub, and so has a channel
-//   table/site/SITE/[EDGE]     a site, and each of its hosts
-//   table/group/GROUP/[NAME]   a group, and each site or edge in it
+//   table/site/SITE/[EDGE]     a site, and each of its hosts; a taker's Selections follow `true`
+//   table/group/GROUP/[NAME]   a group, and each site or edge in it; see hubs.h too
 //   table/clock/HOST           the region in which its clock is trusted
 //   table/match/MATCH          MatchFact, as it is planned
 //   table/grants/HOLDER        GrantsFact
+//   table/selection/HOLDER     its Selections
 //   table/hours/SITE           its opening hours, as text
 //   table/title/NAME           what pages call that site or match
 //   table/seal                 Rights::seal
@@ -50,6 +51,7 @@ inline constexpr std::string_view kGroup = "table/group/";
 inline constexpr std::string_view kClock = "table/clock/";
 inline constexpr std::string_view kMatch = "table/match/";
 inline constexpr std::string_view kGrants = "table/grants/";
+inline constexpr std::string_view kSelection = "table/selection/";
 inline constexpr std::string_view kHours = "table/hours/";
 inline constexpr std::string_view kTitle = "table/title/";
 inline constexpr std::string_view kSeal = "table/seal";
@@ -167,7 +169,7 @@ struct ControlFact {
 /// What opens a feed's sealed settings in an edge's file: its name, a slash and a secret.
 std::string pass_for(const SecretSeed& seal, std::string_view feed);
 
-/// The facts under table/.
+/// The facts under table/, with all that follows from them for hubs.
 FactMap facts_of(const Rights& table);
 /// As it was stated, so without the ends that commands have moved. All its lists are in order.
 /// Nothing if none was stated.

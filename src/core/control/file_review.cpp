@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "core/base/taker_name.h"
+#include "core/control/hubs.h"
+#include "core/control/match_identity.h"
 #include "core/control/overlaps.h"
 #include "core/control/rights_change.h"
 
@@ -91,6 +94,25 @@ bool puts_nothing_back(const FiledTable& file, const Rights& filed,
   return !history.empty();
 }
 
+std::string describe_selections(const Rights& running, const Rights& wanted) {
+  if (running.selections.empty() && wanted.selections.empty()) return {};
+  const std::array sides{selections_by_taker(running), selections_by_taker(wanted)};
+  std::set<std::string> lines;
+  for (const Rights::Host& host : wanted.hosts) {
+    for (const TakersSelections& side : sides) {
+      if (!side.contains(host.name)) continue;
+      for (const Rights::Selection& stated : side.at(host.name)) {
+        const Rights::Selection next = selection_of(sides[1], host.name, stated.feed);
+        if (next == selection_of(sides[0], host.name, stated.feed)) continue;
+        lines.insert(fmt::format("  for {}, {} is selected of {}\n", site_of_taker(host.name),
+                                 selection_text(next),
+                                 next.feed == kEvery ? "every feed" : next.feed));
+      }
+    }
+  }
+  return fmt::to_string(fmt::join(lines, ""));
+}
+
 std::string describe_labels(const Rights& running, const Rights& wanted) {
   std::string lines = running.titles == wanted.titles ? "" : "  titles change\n";
   if (running.opening_hours != wanted.opening_hours) lines += "  sites' opening hours change\n";
@@ -145,7 +167,7 @@ std::string describe_plan_changes(const Rights& running, const Rights& wanted) {
                         !describe_changes(wanted, running).empty())) {
     lines = "  the hosts' groups, sites, regions, feeds, offsets or trusted clocks change\n";
   }
-  return lines + describe_labels(running, wanted);
+  return lines + describe_selections(running, wanted) + describe_labels(running, wanted);
 }
 
 FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_force,
@@ -154,11 +176,10 @@ FileStanding standing_of_proposal(const FiledTable& file, const FactMap& in_forc
   const auto held = in_force.get<TableStamp>(fact::kStamp);
   if (standing.kind != FileStanding::Kind::kSuccessor || !held) return standing;
   // No file knows of a match's extra time.
-  if (std::string overlaps = describe_new_overlaps(
-          in_force, edits_for_table(in_force, file.facts(), file.stamp), file.stamp.serial);
-      !overlaps.empty()) {
-    return {FileStanding::Kind::kUnforeseen, std::move(overlaps)};
-  }
+  std::vector<Edit> edits = edits_for_table(in_force, file.facts(), file.stamp);
+  std::string lines = describe_new_overlaps(in_force, edits, file.stamp.serial);
+  lines += carry_ends(in_force, edits, file.stamp.serial);
+  if (!lines.empty()) return {FileStanding::Kind::kUnforeseen, std::move(lines)};
   if (file.succeeds(*held)) return standing;
   const Rights running = table_in(in_force).value_or(Rights{});
   const Rights filed = file.rights();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "core/control/match_identity.h"
 #include "core/log/log.h"
 
 namespace lockstep {
@@ -17,6 +18,8 @@ struct Overlap {
   std::string other;
   std::string feed;
   Period period;
+  /// The part of it that is still to come.
+  Period rest;
   /// Those that have no right to `other`.
   std::set<std::string> edges;
 };
@@ -29,21 +32,23 @@ bool has_right(const RightsIndex& index, NodeId edge, const Rights::Match& match
                              [&](const Period& held) { return held.covers(match.own_time()); });
 }
 
-/// The overlaps of the `table`'s matches, as they are in force, within what `counts` gives for the
-/// first of two.
-std::vector<Overlap> overlaps_in(const Rights& table, const auto& counts) {
+/// The overlaps of the `table`'s matches that last beyond `date`, within what `counts` gives for
+/// the first of two.
+std::vector<Overlap> overlaps_in(const Rights& table, UtcTime date, const auto& counts) {
   std::vector<Overlap> found;
   for (const Rights::Match& first : table.matches) {
     const Period counted = counts(first);
-    if (counted.from >= counted.until) continue;
+    if (std::max(counted.from, date) >= counted.until) continue;
     for (const Rights::Match& second : table.matches) {
       if (&first == &second || !counted.overlaps(second.period)) continue;
       const auto feed = std::ranges::find_first_of(first.feeds, second.feeds);
       if (feed == first.feeds.end()) continue;
       const Period shared{std::max(counted.from, second.period.from),
                           std::min(counted.until, second.period.until)};
-      found.push_back({first.name, second.name, *feed, shared});
-      found.push_back({second.name, first.name, *feed, shared});
+      const Period rest{std::max(shared.from, date), shared.until};
+      if (rest.from >= rest.until) continue;
+      found.push_back({first.name, second.name, *feed, shared, rest});
+      found.push_back({second.name, first.name, *feed, shared, rest});
     }
   }
   if (found.empty()) return found;
@@ -52,7 +57,7 @@ std::vector<Overlap> overlaps_in(const Rights& table, const auto& counts) {
   for (Overlap& overlap : found) {
     const Rights::Match& other = *table.find_match(overlap.other);
     for (const std::string& edge : std::views::keys(holders)) {
-      if (index.allows_some(node_id(edge), overlap.feed, overlap.period) &&
+      if (index.allows_some(node_id(edge), overlap.feed, overlap.rest) &&
           !has_right(index, node_id(edge), other, overlap.feed))
         overlap.edges.insert(edge);
     }
@@ -66,9 +71,33 @@ std::vector<Overlap> overlaps_in_extra_time(const FactMap& facts, UtcTime date) 
   Rights table = table_in(facts).value_or(Rights{});
   const Rights planned{.matches = matches_in_force(facts_of({.matches = table.matches}))};
   table.matches = matches_in_force(facts);
-  return overlaps_in(table, [&](const Rights::Match& match) {
-    return Period{std::max(date, planned.find_match(match.name)->period.until), match.period.until};
+  return overlaps_in(table, date, [&](const Rights::Match& match) {
+    return Period{planned.find_match(match.name)->period.until, match.period.until};
   });
+}
+
+std::vector<Overlap> all_overlaps_in(const Rights& table, UtcTime date) {
+  return overlaps_in(table, date, [](const Rights::Match& match) { return match.period; });
+}
+
+Rights with_planned_ends(Rights table) {
+  table.matches = matches_in_force(facts_of({.matches = table.matches}));
+  return table;
+}
+
+bool is_within(const Overlap& overlap, const Overlap& known) {
+  return overlap.held == known.held && overlap.other == known.other &&
+         known.rest.covers(overlap.rest);
+}
+
+void leave_out_edges(std::vector<Overlap>& overlaps, std::span<const Overlap> of_known) {
+  for (const Overlap& known : of_known) {
+    for (Overlap& overlap : overlaps) {
+      if (!is_within(overlap, known)) continue;
+      std::erase_if(overlap.edges,
+                    [&](const std::string& edge) { return known.edges.contains(edge); });
+    }
+  }
 }
 
 std::string describe(std::span<const Overlap> overlaps, const Rights& table) {
@@ -99,15 +128,8 @@ std::string describe_new_overlaps(const FactMap& facts, std::span<const Edit> ed
   after.apply(edits);
   std::vector<Overlap> overlaps = overlaps_in_extra_time(after, date);
   if (overlaps.empty()) return {};
-  for (const Overlap& known : overlaps_in_extra_time(facts, date)) {
-    for (Overlap& overlap : overlaps) {
-      if (overlap.held == known.held && overlap.other == known.other &&
-          known.period.covers(overlap.period)) {
-        std::erase_if(overlap.edges,
-                      [&](const std::string& edge) { return known.edges.contains(edge); });
-      }
-    }
-  }
+  const Renames renames = renames_between(matches_in_force(facts), matches_in_force(after));
+  leave_out_edges(overlaps, overlaps_in_extra_time(renamed(facts, renames), date));
   return describe(overlaps, table_in(after).value());
 }
 
@@ -121,10 +143,17 @@ void refuse_overlaps(const FactMap& facts, std::span<const Edit> edits, UtcTime 
 }
 
 std::string describe_planned_overlaps(const Rights& table) {
-  Rights timed = table;
-  timed.matches = matches_in_force(facts_of({.matches = table.matches}));
-  return describe(overlaps_in(timed, [](const Rights::Match& match) { return match.period; }),
-                  table);
+  return describe(all_overlaps_in(with_planned_ends(table), {}), table);
+}
+
+std::string describe_moved_overlaps(std::vector<Rights::Match> before, const Rights& next,
+                                    const Rights& plan, UtcTime date) {
+  std::vector<Overlap> overlaps = all_overlaps_in(next, date);
+  for (const Overlap& known : all_overlaps_in({.matches = std::move(before)}, date))
+    std::erase_if(overlaps, [&](const Overlap& overlap) { return is_within(overlap, known); });
+  if (overlaps.empty()) return {};
+  leave_out_edges(overlaps, all_overlaps_in(with_planned_ends(plan), date));
+  return describe(overlaps, next);
 }
 
 }  // namespace lockstep

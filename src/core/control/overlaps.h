@@ -18,4 +18,9 @@ void refuse_overlaps(const FactMap& facts, std::span<const Edit> edits, UtcTime 
 /// The lines of describe_new_overlaps(), for the overlaps that a plan's own times make.
 std::string describe_planned_overlaps(const Rights& table);
 
+/// Likewise for those that `next` has and the matches `before` had not, unless the `plan` that it
+/// comes from has them too. Nobody has been warned of those, since commands gave the rights.
+std::string describe_moved_overlaps(std::vector<Rights::Match> before, const Rights& next,
+                                    const Rights& plan, UtcTime date);
+
 }  // namespace lockstep

@@ -3,57 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 
-#include "core/control/rights_change.h"
+#include "core/base/taker_name.h"
+#include "core/control/comparison.h"
+#include "core/control/match_identity.h"
+#include "core/control/overlaps.h"
 #include "core/control/rules.h"
 
 namespace lockstep {
 namespace {
-
-/// One holder's right to a match, or else to a feed.
-struct Right {
-  std::string holder;
-  std::string match;
-  GrantsFact::Feed feed;
-
-  auto operator<=>(const Right&) const = default;
-};
-using RightSet = std::set<Right>;
-
-template <class T>
-std::set<T> minus(const std::set<T>& one, const std::set<T>& other) {
-  std::set<T> rest;
-  std::ranges::set_difference(one, other, std::inserter(rest, rest.end()));
-  return rest;
-}
-
-RightSet rights_in(const Edit& grants) {
-  const std::string holder(fact::word(grants.key, 2));
-  const GrantsFact all =
-      grants.value ? unpack<GrantsFact>(*grants.value).value_or(GrantsFact{}) : GrantsFact{};
-  RightSet rights;
-  for (const GrantsFact::Feed& feed : all.feeds) rights.insert({holder, {}, feed});
-  for (const std::string& match : all.matches) rights.insert({holder, match});
-  return rights;
-}
-
-/// The rights that `edits` would add to `facts`.
-RightSet added_by(std::span<const Edit> edits, const FactMap& facts) {
-  RightSet added;
-  for (const Edit& edit : edits) {
-    if (edit.key.starts_with(fact::kGrants))
-      added.merge(minus(rights_in(edit), rights_in(facts.edit_to_keep(edit.key))));
-  }
-  return added;
-}
-
-RightSet only_in(const FactMap& one, const FactMap& other) {
-  return added_by(other.edits_towards(one, fact::kGrants), other);
-}
-
-bool states(const FactMap& table, const Right& right) {
-  return rights_in(table.edit_to_keep(fact::key(fact::kGrants, right.holder))).contains(right);
-}
 
 bool is_plan_in_force(const FactMap& plan, const FactMap& facts) {
   const std::string key(fact::kPlan);
@@ -95,15 +54,38 @@ std::optional<FactMap> last_plan(const DecisionLog& log, const RightsFile& last_
   return is_plan_in_force(own, log.facts()) ? std::optional(std::move(own)) : std::nullopt;
 }
 
-/// The rights that have been held since the last plan, and are no longer. A desk may have copied a
-/// grant into its plan before that was withdrawn.
-RightSet withdrawn_since_plan(const DecisionLog& log) {
-  RightSet withdrawn;
+/// The rights that commands have ended since the last plan that the desk knows. It may have copied
+/// a grant into its plan before that was withdrawn, or another desk's plan may have followed.
+HeldRights withdrawn_unseen(const DecisionLog& log, const RightsFile& last_signed) {
+  const std::optional<FiledTable> own = last_signed.read();
+  const UtcTime applied_by_desk = own ? own->rights().applied_at : UtcTime{};
+  FactMap facts = log.facts();
+  Renames present_names;
+  HeldRights withdrawn;
   for (const auto& trace : log.traces() | std::views::reverse) {
-    if (changes_plan(trace)) break;
-    withdrawn.merge(added_by(trace->undoing, log.facts()));
+    if (!changes_plan(trace)) {
+      for (HeldRight right : added_by(trace->undoing, facts)) {
+        if (present_names.contains(right.match)) right.match = present_names.at(right.match);
+        if (!states(log.facts(), right)) withdrawn.insert(std::move(right));
+      }
+      facts.apply(trace->undoing);
+      continue;
+    }
+    if (!own || facts.get<PlanFact>(fact::kPlan).value_or(PlanFact{}).applied_at <= applied_by_desk)
+      break;
+    const std::vector<Rights::Match> later = matches_in_force(facts);
+    facts.apply(trace->undoing);
+    for (const auto& [former, name] : renames_between(matches_in_force(facts), later))
+      present_names[former] = present_names.contains(name) ? present_names.at(name) : name;
   }
   return withdrawn;
+}
+
+/// Whether a command has asked for just that, so that it is not what is left of a match.
+bool was_asked_for(const DecisionLog& log, const HeldRight& right) {
+  return std::ranges::any_of(log.entries(), [&](const SignedEntry& entry) {
+    return added_by(unpack<Change>(entry.change).value_or(Change{}).stated, {}).contains(right);
+  });
 }
 
 enum class HolderKind : std::uint8_t { kGroup, kSiteOrEdge, kRegion };
@@ -134,6 +116,7 @@ std::set<std::string> memberships_in(const Rights& table) {
     for (const std::string& host : hosts) all.insert(fmt::format("{} is a host of {}", host, site));
   }
   for (const Rights::Group& group : table.groups) {
+    if (is_for_takers(group.name)) continue;
     all.insert("there is a group " + group.name);
     for (const std::string& member : group.members)
       all.insert(fmt::format("{} is in the group {}", member, group.name));
@@ -158,32 +141,41 @@ std::string describe_undone_memberships(Rights last, const Rights& running, cons
   return lines;
 }
 
-std::string describe(const RightSet& rights, std::string_view verb) {
-  std::map<std::string, std::vector<std::string_view>> holders;
-  for (const Right& right : rights) {
-    const std::string feed = right.feed.name == kEvery ? "every feed" : right.feed.name;
-    holders[right.match + feed + period_text(right.feed.period)].push_back(
-        right.holder == kEvery ? std::string_view("every edge") : right.holder);
+/// A member that a command has taken out of a group has lost what the group holds.
+HeldRights lost_with_groups(const FactMap& last, const FactMap& running) {
+  HeldRights lost;
+  for (const Edit& edit : last.edits_towards(running, fact::kGroup)) {
+    const std::string_view member = fact::word(edit.key, 3);
+    if (edit.value || member.empty()) continue;
+    const Edit grants = running.edit_to_keep(fact::key(fact::kGrants, fact::word(edit.key, 2)));
+    lost.merge(added_by(std::array{Edit{fact::key(fact::kGrants, member), grants.value}}, {}));
   }
-  std::string lines;
-  for (const auto& [what, names] : holders)
-    lines += fmt::format("  {} is {} {}\n", what, verb, fmt::join(names, ", "));
-  return lines;
+  return lost;
 }
 
 class Merger {
  public:
-  Merger(const Rights& plan, const FactMap& running, const FactMap& last)
+  using IsAskedFor = std::function<bool(const HeldRight&)>;
+
+  /// `running` and `last` call the matches what `plan` does.
+  Merger(const Rights& plan, const FactMap& running, const FactMap& last,
+         IsAskedFor is_asked_for = {})
       : plan_(plan),
         planned_(facts_of(plan)),
         running_(table_in(running).value()),
         matches_(matches_in_force(running)),
-        withdrawn_(only_in(last, running)) {
-    for (const Right& right : withdrawn_) {
+        is_asked_for_(std::move(is_asked_for)),
+        withdrawn_(only_in(last, running)),
+        granted_(only_in(running, last)) {
+    for (const HeldRight& right : withdrawn_) {
       if (states(planned_, right)) still_withdrawn_.insert(right);
     }
-    for (const Right& right : only_in(running, last)) {
-      const std::optional<Right> carried = carry(right);
+    for (const HeldRight& right : granted_) {
+      if (has_left(right.holder)) {
+        orphaned_.insert(right);
+        continue;
+      }
+      const std::optional<HeldRight> carried = carry(right);
       if (carried && !states(planned_, *carried)) still_granted_.insert(*carried);
     }
   }
@@ -196,7 +188,7 @@ class Merger {
 
   [[nodiscard]] Rights table() const {
     Rights table = table_in(planned_).value();
-    for (const Right& right : still_withdrawn_) {
+    for (const HeldRight& right : still_withdrawn_) {
       table.withdraw_match(right.match, right.holder);
       for (Rights::Grant& held : table.grants) {
         if (GrantsFact::Feed{held.feed, held.period, held.exceptions} == right.feed)
@@ -204,54 +196,83 @@ class Merger {
       }
     }
     add_granted(table);
+    add_selections(table);
     return table_in(facts_of(table)).value();
   }
 
-  /// What `table` gives to the edges of a holder from which it was withdrawn.
-  [[nodiscard]] std::string describe_given_back(Rights table, RightSet withdrawn) const {
+  /// `next` is table(), with the ends that will be in force. `withdrawn` has those that the two
+  /// tables do not show.
+  [[nodiscard]] std::string describe_undone(const Rights& next, HeldRights withdrawn,
+                                            UtcTime date) const {
     withdrawn.insert(withdrawn_.begin(), withdrawn_.end());
-    if (withdrawn.empty()) return {};
-    // A right follows its match, so a match that the plan moves is no gain.
-    Rights before = running_;
-    add_granted(before);
-    before.matches = table.matches = matches_in_force(planned_);
-    std::map<std::string, std::vector<const RightChange*>> gains;
-    const std::vector<RightChange> changes = changes_between(before, table);
-    for (const RightChange& change : changes) {
-      if (!change.is_gain) continue;
-      for (const std::string& edge : change.edges) gains[edge].push_back(&change);
-    }
-    if (gains.empty()) return {};
-    std::erase_if(withdrawn, [&](const Right& right) {
-      const auto gives_it = [&](const RightChange* gain) { return overlaps(right, table, *gain); };
-      std::vector<std::string> edges = running_.edges_of(right.holder);
-      edges.emplace_back(kEvery);
-      return std::ranges::none_of(edges, [&](const std::string& edge) {
-        return gains.contains(edge) && std::ranges::any_of(gains.at(edge), gives_it);
-      });
+    if (withdrawn.empty() && granted_.empty()) return {};
+    Rights running = running_;
+    running.matches = matches_;
+    const Comparison comparison(std::move(running), next, still_granted_, date);
+    std::erase_if(withdrawn, [&](HeldRight right) {
+      // A slot that the plan no longer states may have moved to any other time.
+      if (withdrawn_.contains(right) && !still_withdrawn_.contains(right) &&
+          right.feed.period.until > date)
+        right.feed.period = {};
+      return !comparison.gives_back(right);
     });
-    return describe(withdrawn, "given again by the plan, though it was withdrawn from");
-  }
-
-  /// The withdrawn matches that the plan moves to a feed or time that their holder has anyway.
-  [[nodiscard]] std::string describe_moved_into_reach(const Rights& table) const {
-    RightSet reached;
-    for (const Right& right : still_withdrawn_) {
+    HeldRights moved = withdrawn;
+    std::erase_if(moved, [this](const HeldRight& right) {
       const Rights::Match* was = running_.find_match(right.match);
-      const Rights::Match* is = table.find_match(right.match);
-      if (was == nullptr || is == nullptr) continue;
-      if (was->feeds == is->feeds && was->period == is->period) continue;
-      for (const std::string& feed : is->feeds) {
-        const bool had_it = std::ranges::count(was->feeds, feed) > 0 &&
-                            running_.leaves_some_of({feed, {right.holder}, was->own_time()});
-        if (!had_it && table.leaves_some_of({feed, {right.holder}, is->own_time()}))
-          reached.insert(right);
-      }
-    }
-    return describe(reached, "moved by the plan into another right, though it was withdrawn from");
+      const Rights::Match* is = plan_.find_match(right.match);
+      return was == nullptr || is == nullptr || *was == *is;
+    });
+    return describe(minus(withdrawn, moved),
+                    "given again by the plan, though it was withdrawn from") +
+           describe(moved, "moved by the plan into another right, though it was withdrawn from") +
+           comparison.describe_taken_away(orphaned_) + comparison.describe_untaken(granted_) +
+           comparison.describe_reselected(granted_) + describe_replaced_matches(next, date);
   }
 
  private:
+  /// One that gets another name and another kick-off at once cannot be told from a new one.
+  [[nodiscard]] std::string describe_replaced_matches(const Rights& next, UtcTime date) const {
+    HeldRights lost;
+    for (const HeldRight& right : granted_) {
+      const auto was = std::ranges::find(matches_, right.match, &Rights::Match::name);
+      if (was == matches_.end() || was->period.until <= date ||
+          next.find_match(right.match) != nullptr)
+        continue;
+      const auto replaces_it = [&](const Rights::Match& match) {
+        return running_.find_match(match.name) == nullptr && match.period.overlaps(was->period) &&
+               std::ranges::find_first_of(match.feeds, was->feeds) != match.feeds.end();
+      };
+      if (std::ranges::any_of(next.matches, replaces_it)) lost.insert(right);
+    }
+    return describe(lost, "replaced by a match of another name and time, and so taken from");
+  }
+
+  /// A grant keeps its selection when the right that stated that leaves the plan.
+  void add_selections(Rights& table) const {
+    if (running_.selections.empty()) return;
+    const TakersSelections before = selections_by_taker(running_);
+    const RightsIndex by_plan(plan_);
+    const RightsIndex by_table(table);
+    for (const Rights::Host& host : table.hosts) {
+      const std::string site(site_of_taker(host.name));
+      const auto twin = before.lower_bound(taker_name(site, ""));
+      if (site.empty() || twin == before.end() || site_of_taker(twin->first) != site) continue;
+      for (const Rights::Selection& one : twin->second) {
+        const NodeId id = node_id(host.name);
+        if (one.feed != kEvery && by_table.allows(id, one.feed, std::nullopt) &&
+            !by_plan.allows(id, one.feed, std::nullopt))
+          table.selections[site].push_back(one);
+      }
+    }
+  }
+
+  /// A name that has left must not pass its rights on to the next that bears it.
+  [[nodiscard]] bool has_left(const std::string& holder) const {
+    const auto was = former_holders_.find(holder);
+    const auto is = holders_.find(holder);
+    return was != former_holders_.end() && (is == holders_.end() || is->second != was->second);
+  }
+
   void add_granted(Rights& table) const {
     for (const auto& [holder, match, feed] : still_granted_) {
       if (match.empty()) {
@@ -267,12 +288,7 @@ class Merger {
   }
 
   /// What becomes of a command's grant under the plan.
-  [[nodiscard]] std::optional<Right> carry(Right right) const {
-    // A name that has left must not pass its rights on to the next that bears it.
-    if (const auto was = former_holders_.find(right.holder); was != former_holders_.end()) {
-      const auto is = holders_.find(right.holder);
-      if (is == holders_.end() || is->second != was->second) return std::nullopt;
-    }
+  [[nodiscard]] std::optional<HeldRight> carry(HeldRight right) const {
     if (!right.match.empty())
       return plan_.find_match(right.match) != nullptr ? std::optional(right) : std::nullopt;
     const auto has_feed = [&](const auto& list) {
@@ -282,9 +298,13 @@ class Merger {
     // The withdrawal of one of a match's feeds leaves the others, for that match's times.
     for (const Rights::Match& match : matches_) {
       if (match.right().from != right.feed.period.from || !has_feed(match)) continue;
-      const Right whole{right.holder, match.name};
+      const HeldRight whole{right.holder, match.name};
       if (match.right() != right.feed.period && !withdrawn_.contains(whole)) continue;
       const Rights::Match* planned = plan_.find_match(match.name);
+      const bool is_unchanged = planned != nullptr &&
+                                *planned == *running_.find_match(match.name) &&
+                                withdrawn_.contains(whole) == still_withdrawn_.contains(whole);
+      if (is_unchanged || (is_asked_for_ && is_asked_for_(right))) break;
       if (planned == nullptr || !has_feed(*planned) ||
           withdrawn_.contains(whole) != still_withdrawn_.contains(whole))
         return std::nullopt;
@@ -296,19 +316,6 @@ class Merger {
     return right;
   }
 
-  [[nodiscard]] bool overlaps(const Right& right, const Rights& table,
-                              const RightChange& gain) const {
-    const auto is_gained = [&](const std::string& feed) {
-      return feed == gain.feed || feed == kEvery || gain.feed == kEvery;
-    };
-    if (right.match.empty())
-      return is_gained(right.feed.name) && right.feed.period.overlaps(gain.period);
-    const Rights::Match* match = table.find_match(right.match);
-    if (match == nullptr) match = running_.find_match(right.match);
-    return match != nullptr && std::ranges::any_of(match->feeds, is_gained) &&
-           match->own_time().overlaps(gain.period);
-  }
-
   const Rights& plan_;
   FactMap planned_;
   Rights running_;
@@ -316,32 +323,57 @@ class Merger {
   std::vector<Rights::Match> matches_;
   std::map<std::string, HolderKind> holders_ = holders_in(plan_);
   std::map<std::string, HolderKind> former_holders_ = holders_in(running_);
-  /// The rights that the last plan states, and that are not in force.
-  RightSet withdrawn_;
-  RightSet still_withdrawn_;
-  RightSet still_granted_;
+  IsAskedFor is_asked_for_;
+  /// The rights that the last plan states and that are not in force, and the other way round.
+  HeldRights withdrawn_;
+  HeldRights granted_;
+  /// Those of `granted_` whose holders leave the plan.
+  HeldRights orphaned_;
+  HeldRights still_withdrawn_;
+  HeldRights still_granted_;
 };
 
 }  // namespace
 
 std::optional<Overlay> lay_over(const Rights& plan, const DecisionLog& log,
-                                const RightsFile& last_signed) {
-  const std::optional<FactMap> last = last_plan(log, last_signed);
-  if (!last) return std::nullopt;
-  const Merger merger(plan, log.facts(), *last);
+                                const RightsFile& last_signed, UtcTime date) {
+  const std::optional<FactMap> noted = last_plan(log, last_signed);
+  if (!noted) return std::nullopt;
+  const Renames renames = renames_between(matches_in_force(log.facts()), plan.matches);
+  const FactMap running = renamed(log.facts(), renames);
+  const FactMap last = renamed(*noted, renames);
+  const Merger merger(plan, running, last, std::bind_front(was_asked_for, std::cref(log)));
   Overlay overlay{merger.table(), merger.describe_kept()};
-  overlay.undone = merger.describe_given_back(overlay.table, withdrawn_since_plan(log)) +
-                   merger.describe_moved_into_reach(overlay.table) +
-                   describe_undone_memberships(table_in(*last).value(), merger.running(), plan);
+
+  HeldRights withdrawn = lost_with_groups(last, running);
+  for (HeldRight right : withdrawn_unseen(log, last_signed)) {
+    if (renames.contains(right.match)) right.match = renames.at(right.match);
+    withdrawn.insert(std::move(right));
+  }
+  FactMap after = log.facts();
+  after.apply(edits_for_next_table(log.facts(), overlay.table, date));
+  Rights next = overlay.table;
+  next.matches = matches_in_force(after);
+  overlay.undone = merger.describe_undone(next, std::move(withdrawn), date) +
+                   describe_undone_memberships(table_in(last).value(), merger.running(), plan);
+  if (!overlay.kept.empty())
+    overlay.overlaps = describe_moved_overlaps(matches_in_force(running), next, plan, date);
   return overlay;
 }
 
 FactMap table_under_next_plan(const FactMap& running, const FactMap& last, const Rights& next) {
-  return facts_of(Merger(next, running, last).table());
+  const Renames renames = renames_between(matches_in_force(running), next.matches);
+  return facts_of(Merger(next, renamed(running, renames), renamed(last, renames)).table());
 }
 
-std::vector<Edit> edits_for_plan(const FactMap& facts, const FiledTable& plan,
-                                 const Rights& table) {
+std::vector<Edit> edits_for_next_table(const FactMap& facts, const Rights& table, UtcTime date) {
+  std::vector<Edit> edits = edits_for_table(facts, facts_of(table), {});
+  carry_ends(facts, edits, date);
+  return edits;
+}
+
+std::vector<Edit> edits_for_plan(const FactMap& facts, const FiledTable& plan, const Rights& table,
+                                 UtcTime date) {
   const FactMap planned = plan.facts();
   FactMap wanted = facts_of(table);
   wanted.apply(std::array{planned.edit_to_keep(std::string(fact::kPlan))});
@@ -353,6 +385,7 @@ std::vector<Edit> edits_for_plan(const FactMap& facts, const FiledTable& plan,
     stamp.serial = next_serial(facts, stamp.serial + 1ns);
   }
   std::vector<Edit> edits = edits_for_table(facts, wanted, stamp, made_from);
+  carry_ends(facts, edits, date);
   FactMap noted;
   for (const auto prefix : {fact::kPlan, fact::kGrants, fact::kSite, fact::kGroup, fact::kClock}) {
     for (const auto& [key, value] : planned.under(prefix))

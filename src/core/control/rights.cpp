@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "core/base/host_name.h"
+#include "core/control/hubs.h"
 #include "core/control/right_end.h"
 #include "core/log/format.h"
 
@@ -72,6 +73,12 @@ bool GrantExceptions::leave_out(NodeId edge, std::string_view feed) const {
 }
 
 Rights Rights::open_to_all() { return {.grants = {{std::string(kEvery), {std::string(kEvery)}}}}; }
+
+bool Rights::is_open_to_all() const {
+  return std::ranges::any_of(grants, [](const Grant& held) {
+    return held.feed == kEvery && std::ranges::count(held.holders, kEvery) > 0;
+  });
+}
 
 void Rights::grant(const std::string& feed, const std::string& holder, Period period) {
   grants.push_back({feed, {holder}, period});
@@ -189,6 +196,7 @@ std::string Rights::listing() const {
     lines += fmt::format("the site {} is {}\n", site.name, fmt::join(site.nodes, ", "));
   }
   for (const Group& group : groups) {
+    if (is_for_takers(group.name)) continue;
     lines += fmt::format("the group {} is {}\n", group.name, fmt::join(group.members, ", "));
   }
   for (const TrustedClock& clock : trusted_clocks) {

@@ -82,6 +82,18 @@ struct Rights {
     bool operator==(const MatchGrant&) const = default;
   };
 
+  /// The only program and languages that a holder's takers get of a feed.
+  struct Selection {
+    /// kEvery for a taker's own, which fills in what that of a feed leaves out.
+    std::string feed;
+    /// 0 if it is not stated.
+    std::uint16_t program = 0;
+    std::vector<std::string> audio;
+
+    auto operator<=>(const Selection&) const = default;
+    static auto fields(auto& self) { return std::tie(self.feed, self.program, self.audio); }
+  };
+
   struct TrustedClock {
     std::string node;
     std::string region;
@@ -158,9 +170,13 @@ struct Rights {
   std::map<std::string, std::string> opening_hours;
   /// By the name of a site or match, what pages call it.
   std::map<std::string, std::string> titles;
+  /// By holder. Each is part of all that holder's rights to its feed.
+  std::map<std::string, std::vector<Selection>> selections;
 
   /// What holds while no table has been signed.
   static Rights open_to_all();
+
+  [[nodiscard]] bool is_open_to_all() const;
 
   void grant(const std::string& feed, const std::string& holder, Period period);
   /// Takes `holder` out of the grants of `feed`, or of all grants. Returns whether it was in any.

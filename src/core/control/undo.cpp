@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/base/turn.h"
+#include "core/control/hubs.h"
 #include "core/control/overlay.h"
 #include "core/control/rules.h"
 
@@ -200,8 +201,10 @@ void note_entry(Undoing& undoing, const std::string& author, const SignedEntry& 
   const Change change = unpack<Change>(entry.change).value_or(Change{});
   const bool is_authors = is_by(author, entry);
   const bool is_plan = std::ranges::count(change.edits, fact::kPlan, &Edit::key) > 0;
-  const std::optional<FactMap> without =
-      is_plan && !is_authors ? applied_without(undoing, last, before, after) : std::nullopt;
+  const bool is_forced = std::ranges::count(change.stated, kDropsOverlay, &Edit::key) > 0;
+  const std::optional<FactMap> without = is_plan && !is_authors && !is_forced
+                                             ? applied_without(undoing, last, before, after)
+                                             : std::nullopt;
   for (const Edit& edit : before.edits_towards(after)) {
     if (is_authors) {
       undoing.note_authors(edit.key, items_in(before, edit.key), items_of(edit));
@@ -251,7 +254,9 @@ Change change_to_undo(const DecisionLog& log, const Credentials& ours, const std
     last.any = noted_plan_in(replayed.facts()).value_or(replayed.facts());
     if (!counts || !is_by(author, entry)) last.kept = last.any;
   }
-  const FactMap wanted = undoing.applied_to(log.facts());
+  FactMap wanted = undoing.applied_to(log.facts());
+  if (const std::optional<Rights> table = table_in(wanted); table && has_hubs_groups(*table))
+    wanted.apply(wanted.edits_towards(facts_of(*table), fact::kTable));
   Change change{.summary = fmt::format("what {} changed from entry {} on is undone", author, since),
                 .edits = log.facts().edits_towards(wanted)};
   if (!log.facts().edits_towards(wanted, fact::kTable).empty()) {

@@ -4,6 +4,7 @@
 // and RTP leave at once, and all others have a queue and a thread. Never make two calls at once.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -36,6 +37,8 @@ struct OutputStatus {
   std::string lacks;
 };
 
+using SelectionsBySite = std::map<std::string, TrackSelection, std::less<>>;
+
 /// A frame whose time has come, for the outputs that have this shift.
 struct Release {
   FramePtr frame;
@@ -50,8 +53,8 @@ struct Release {
   std::vector<std::string_view> sites;
   /// Its channel waits to hear a twin's RTP numbers, so outputs that need those skip it.
   bool lacks_numbers = false;
-  /// Takes the place of the URL's, for a channel whose feeds each have their own.
-  std::shared_ptr<const TrackSelection> selection;
+  /// For a hub's streams, these take the place of the URLs'. It may be null.
+  std::shared_ptr<const SelectionsBySite> selections;
 };
 
 /// For a frame whose write ended so long after its time.

@@ -1,0 +1,1 @@
+lockstep_module(rights lockstep_console)
