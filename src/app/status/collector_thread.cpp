@@ -11,8 +11,7 @@ namespace {
 
 /// With their sends, this many take about a quarter of a millisecond.
 constexpr size_t kErrandsInATurn = 32;
-// If either thread falls this far behind, messages are dropped. Their senders repeat them.
-constexpr size_t kMostInboxes = 1024;
+// If the feed's thread falls this far behind, messages are dropped. Their senders repeat them.
 constexpr size_t kMostErrands = 32'768;
 // A snapshot walks every node, so those of a large set are made less often.
 constexpr Duration kPauseForEachNode = 1ms;
@@ -28,13 +27,7 @@ void move_to(auto& list, auto& more) {
 }  // namespace
 
 void CollectorThread::Work::take(Work& later) {
-  if (inboxes.size() > kMostInboxes) {
-    for (auto& [desk, inbox] : later.inboxes) {
-      inbox.messages = {};
-      inbox.parcels = {};
-    }
-  }
-  move_to(inboxes, later.inboxes);
+  inboxes.take(later.inboxes);
   move_to(closed, later.closed);
   if (later.key) key = std::exchange(later.key, {});
   if (later.undelivered) undelivered = std::exchange(later.undelivered, {});
@@ -53,7 +46,7 @@ CollectorThread::~CollectorThread() {
 CollectorThread::Desk CollectorThread::open() { return Desk{++opened_}; }
 
 void CollectorThread::collect(Desk desk, Inbox inbox) {
-  unpassed_.inboxes.emplace_back(desk, std::move(inbox));
+  unpassed_.inboxes.add(desk, std::move(inbox));
 }
 
 void CollectorThread::close(Desk desk) { unpassed_.closed.push_back(desk); }
@@ -95,7 +88,7 @@ void CollectorThread::run(const std::stop_token& stop) {
 
     if (work.key) writer_.change_key(*work.key);
     Errands errands;
-    for (auto& [desk, inbox] : work.inboxes) collect_now(desk, std::move(inbox), errands);
+    for (auto& [desk, inbox] : work.inboxes.all()) collect_now(desk, std::move(inbox), errands);
     if (work.undelivered) writer_.note_undelivered(*std::move(work.undelivered));
     std::optional<std::string> trouble = writer_.trouble();
     lock.lock();
@@ -104,7 +97,10 @@ void CollectorThread::run(const std::stop_token& stop) {
     lock.unlock();
 
     if (!work.snapshots.empty()) publish_now(std::move(work.snapshots));
-    for (const Desk desk : work.closed) feeds_.erase(desk);
+    for (const Desk desk : work.closed) {
+      feeds_.erase(desk);
+      open_desks_.erase(desk);
+    }
   }
 }
 
@@ -113,9 +109,12 @@ void CollectorThread::collect_now(Desk desk, Inbox inbox, Errands& errands) {
     feeds_.emplace(desk, Feed{Collector(std::random_device{}()), std::make_shared<Charts>()});
   }
   Feed& feed = feeds_.at(desk);
-  feed.is_closed = inbox.is_closed;
-  inbox.viewpoint.feeds =
-      std::ranges::count_if(feeds_, [](const auto& one) { return !one.second.is_closed; });
+  if (inbox.is_closed) {
+    open_desks_.erase(desk);
+  } else {
+    open_desks_.insert(desk);
+  }
+  inbox.viewpoint.feeds = open_desks_.size();
   feed.unstored.erase(feed.unstored.begin(),
                       std::ranges::upper_bound(feed.unstored, writer_.stored()));
   inbox.disk = {.unstored = feed.unstored.size(), .is_behind = writer_.is_behind()};

@@ -6,9 +6,11 @@
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "app/record/as_run_writer.h"
+#include "app/status/inbox_queue.h"
 #include "app/status/outlook.h"
 #include "app/status/snapshot.h"
 #include "core/telemetry/collector.h"
@@ -18,8 +20,7 @@ namespace lockstep {
 /// Only latest() may be called from another thread than the feed's.
 class CollectorThread {
  public:
-  /// Names one opening of one feed.
-  enum class Desk : std::uint64_t { kNone = 0 };
+  using Desk = InboxQueue::Desk;
 
   CollectorThread(std::filesystem::path as_run_folder, const Credentials& own);
   /// Waits until all entries are on disk.
@@ -50,7 +51,7 @@ class CollectorThread {
  private:
   using Errands = std::vector<std::pair<Desk, Errand>>;
   struct Work {
-    std::vector<std::pair<Desk, Inbox>> inboxes;
+    InboxQueue inboxes;
     std::vector<Desk> closed;
     /// Only the newest are worth making.
     std::vector<std::pair<Desk, Snapshot>> snapshots;
@@ -69,7 +70,6 @@ class CollectorThread {
     std::deque<std::uint64_t> unstored;
     /// Valid from when the collector asks for it until it is handed over.
     std::future<std::vector<NodeEntry>> past;
-    bool is_closed = false;
   };
 
   void run(const std::stop_token& stop);
@@ -95,6 +95,8 @@ class CollectorThread {
   // Of this thread.
   AsRunWriter writer_;
   std::map<Desk, Feed> feeds_;
+  /// Those of them whose feed is still in the plan.
+  std::set<Desk> open_desks_;
   LocalTime publish_at_ = kLongAgo;
   OutlookMaker outlooks_;
   /// Last, so that it ends before the rest goes.

@@ -188,11 +188,17 @@ void Takers::tick(LocalTime now) {
     if (running_.contains(site)) rights_.times[site] = times;
   }
   set_rights_(rights_);
-  for (const auto& [site, taker] : running_) {
-    taker->is_over(now) ? taker->stop(now, Farewell::kLeft) : taker->telemetry().tick(now);
-    if (taker->is_over(now)) leftovers_.add(now, taker->telemetry().leftover());
+  for (auto one = running_.begin(); one != running_.end();) {
+    Taker& taker = *one->second;
+    if (taker.is_over(now)) {
+      taker.stop(now, Farewell::kLeft);
+      leftovers_.add(now, taker.telemetry().leftover());
+      one = running_.erase(one);
+    } else {
+      taker.telemetry().tick(now);
+      ++one;
+    }
   }
-  std::erase_if(running_, [now](const auto& one) { return one.second->is_over(now); });
 }
 
 void Takers::stop(LocalTime now, Farewell farewell) {
