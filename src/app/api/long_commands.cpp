@@ -190,7 +190,9 @@ HttpResponse show_statement(const ApiCall& call) {
   const ApiSettings& settings = call.backend.settings;
   require_feed(call.token, "");
   const std::string site = required_site_in(call);
-  require_setting(settings.node, "node");
+  // A relay would sign with a key of its own, which no contract names.
+  if (!settings.is_node_a_source)
+    throw ApiFailure(ApiFailure::kNotConfigured, "the API's file names no source's file as node");
   Words words = words_for_span(call, "statement");
   words.insert(words.end(), {settings.node, "--bundle", "--site=" + site});
   for (const fs::path& record : settings.records) words.push_back("--record=" + record.string());

@@ -68,7 +68,8 @@ void ApiSettings::consult_node() {
   servers.insert(servers.begin(), reached_at(config.listen));
   servers.insert(servers.end(), config.join.begin(), config.join.end());
   // A relay sees only itself, and keeps no edge's record.
-  if (config.role() != Role::kSource) return;
+  is_node_a_source = config.role() == Role::kSource;
+  if (!is_node_a_source) return;
   status_ports.insert(status_ports.begin(),
                       reached_at(config.status.listen.value_or(kDefaultStatusAddress)));
   status_ports.insert(status_ports.end(), config.status.others.begin(), config.status.others.end());

@@ -19,6 +19,7 @@ struct ApiSettings {
   std::filesystem::path plan;
   /// Known after consult_node().
   std::filesystem::path node_state_dir;
+  bool is_node_a_source = false;
 
   std::vector<HostPort> servers;
   std::vector<HostPort> status_ports;
