@@ -127,12 +127,9 @@ bool may_be_ours(const Tournament& world, const std::string& site, const Tournam
 /// A statement blames nobody who had no trouble then.
 void expect_fair_blame(const Tournament& world) {
   for (const SiteReport& report : report_of(world, {{Role::kSource}})) {
-    Airtime airtime;
-    for (const Tournament::Machine& machine : world.machines()) {
-      if (machine.role != Role::kSource) continue;
-      for (const NodeEntry& named : machine.disk.as_run.value()) airtime.add(named, report.site);
-    }
-    for (const BlamedGap& gap : blame_gaps(report, airtime.times())) {
+    const std::vector<BlamedGap> gaps = blame_gaps(report);
+    EXPECT_TRUE(lists_all(report.account, gaps));
+    for (const BlamedGap& gap : gaps) {
       const Tournament::Spell time{gap.span.from - world.span().from,
                                    gap.span.to - world.span().from};
       SCOPED_TRACE(fmt::format("{} from {:.1f} to {:.1f}: {}", report.site, to_seconds(time.from),

@@ -303,7 +303,8 @@ void ChannelOutputs::share_out_deliveries() {
       const OutputDeliveries none{.output = output.output,
                                   .is_closing = true,
                                   .site = taker_,
-                                  .late_frame = output.late_frame};
+                                  .late_frame = output.late_frame,
+                                  .is_of_channel = true};
       return unread_[feed].by_output.try_emplace(output.output, none).first->second;
     };
     for (const FrameFate& fate : output.frames) {

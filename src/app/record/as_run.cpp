@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -52,7 +53,6 @@ FeedRecord AsRun::record_of(const Feed& feed, UtcTime now) const {
   FeedRecord record = feed.record;
   for (const Entry& entry : feed.source_runs.unfinished()) record.add_from_source(entry);
   if (feed.has_match) record.owed_throughout = {span_.from, std::min(span_.to, now)};
-  if (feed.has_match) record.match = span_;
   record.is_cut_short = is_cut_short_;
   return record;
 }
@@ -65,9 +65,14 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   if (named.role == Role::kSource) {
     feed.record.add_from_source(entry);
     feed.source_runs.add(named);
+    feed.sources.insert(named.node);
   }
   if (!feed.seen[{named.node, named.boot}].add(named.number)) return;
-  if (named.role == Role::kEdge) add_from_edge(feed, named);
+  if (named.role == Role::kEdge) {
+    add_from_edge(feed, named);
+    UtcTime& heard = heard_until_[std::string(carrier_of(named.node))];
+    heard = std::max(heard, entry.to);
+  }
   if (named.role != Role::kSource || entry.from >= span_.to) return;
   if (entry.kind == kOwedEntry) {
     feed.hosts.try_emplace(entry.subject);
@@ -110,20 +115,49 @@ void AsRun::settle_rows(Feed& feed, const Accountant& accountant, UtcTime until)
   }
 }
 
+// A host hands in its entries in order, and those of a closed feed as soon as it is in touch.
+std::vector<std::string> AsRun::awaited_by(const SiteReport& site, const Feed& feed) const {
+  std::vector<std::string> awaited;
+  for (const HostReport& host : site.hosts) {
+    const Spans open =
+        host.account.lacked_spans & host.testimony.still_untold & site.account.lacked_spans;
+    const auto heard = heard_until_.find(carrier_of(host.name));
+    const bool is_unheard =
+        !open.longer_than(1ms).empty() &&
+        (heard == heard_until_.end() || heard->second < open.hull().to + kStillOnItsWay);
+    if (is_unheard || !(host.testimony.uncounted & site.account.lacked_spans).empty())
+      awaited.emplace_back(carrier_of(host.name));
+  }
+  // An edge keeps its entries for a while after a source has them, in case that one dies.
+  const Spans lost = site.account.unrecorded_spans & site.testimony.untold;
+  const bool another_may_have_led =
+      feed.sources.size() > 1 && !lost.longer_than(kStillOnItsWay).empty();
+  if (another_may_have_led || (site.testimony.not_resumed & span_).total() > kSliver)
+    awaited.emplace_back();
+  return awaited;
+}
+
 std::vector<SiteReport> AsRun::sites(UtcTime now) {
+  Span unsettled{now - kStillOnItsWay, now + kStillOnItsWay};
+  if (now >= span_.to + kOverAfter) unsettled.from = std::max(unsettled.from, span_.to);
   std::vector<SiteReport> reports;
   for (auto& [feed_name, feed] : feeds_) {
     const FeedRecord record = record_of(feed, now);
-    const Accountant accountant(record, all_of(feed.hosts),
-                                {now - kStillOnItsWay, now + kStillOnItsWay});
+    const Accountant accountant(record, all_of(feed.hosts), unsettled);
     settle_rows(feed, accountant, std::min(now, span_.to));
+    const FeedTestimony testimony = accountant.testimony();
     for (const auto& [site, supplies] : feed.sites) {
       if (supplies.contains(site) && feed.hosts.at(site).own_name_is_no_site) continue;
       Accountant::Hosts hosts;
       for (const auto& [name, supply] : supplies) hosts[name] = &feed.hosts.at(name);
       SiteReport& report = reports.emplace_back(accountant.site(site, hosts, span_));
       report.feed = feed_name;
-      for (HostReport& host : report.hosts) host.supply = supplies.at(host.name);
+      for (HostReport& host : report.hosts) {
+        host.supply = supplies.at(host.name);
+        host.testimony = accountant.testimony(site, host.name, *hosts.at(host.name));
+      }
+      report.testimony = testimony;
+      report.awaited = awaited_by(report, feed);
     }
   }
   return reports;

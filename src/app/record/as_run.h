@@ -10,6 +10,9 @@
 
 namespace lockstep {
 
+/// So long after a span's end, whoever has told nothing of it is charged with that.
+inline constexpr Duration kOverAfter = 2 * kEntryPeriod;
+
 /// Takes entries in any order, and more than once.
 class AsRun {
  public:
@@ -55,16 +58,20 @@ class AsRun {
     /// By node and boot.
     std::map<std::pair<std::string, std::uint32_t>, Seen> seen;
     std::vector<NodeEntry> input_faults;
+    std::set<std::string> sources;
     bool has_match = false;
   };
 
   void add_from_edge(Feed& feed, const NodeEntry& named) const;
   static void settle_rows(Feed& feed, const Accountant& accountant, UtcTime until);
+  [[nodiscard]] std::vector<std::string> awaited_by(const SiteReport& site, const Feed& feed) const;
   [[nodiscard]] FeedRecord record_of(const Feed& feed, UtcTime now) const;
 
   Span span_;
   bool is_cut_short_ = false;
   std::map<std::string, Feed> feeds_;
+  /// By edge: the newest date in any entry of its own or its takers, on any feed.
+  std::map<std::string, UtcTime, std::less<>> heard_until_;
 };
 
 }  // namespace lockstep

@@ -17,7 +17,7 @@ struct Report {
   std::string match;
   Span span;
   /// The span is over, and its last entries have had time to come.
-  bool is_final = false;
+  bool is_over = false;
   /// Another match's report has some of its time too.
   bool shares_time = false;
 };

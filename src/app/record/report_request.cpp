@@ -232,11 +232,18 @@ Report make_report(const ReportRequest& options, const std::vector<Folder>& fold
   refuse_mixed_feeds(folders, from, to);
   report.record = read_folders(folders, {from, to}, [&](const NodeEntry& entry, bool first_hand) {
     rows.add(entry, first_hand);
-    if (options.observe) options.observe(entry);
   });
   if (report.record.is_cut_short) rows.note_cut_short();
   report.sites = rows.sites();
-  report.is_final = rows.is_all_recorded();
+  report.is_over = rows.is_all_recorded();
+  // No source takes an entry by a revoked key.
+  const std::map<std::string, UtcTime>& revoked = folders.front().trust.revoked;
+  for (SiteReport& site : report.sites) {
+    std::erase_if(site.awaited, [&](const std::string& node) {
+      const auto until = revoked.find(std::string(key_name(node)));
+      return until != revoked.end() && until->second > from;
+    });
+  }
   if (match) report.match_length = to - from;
   if (report.sites.empty() && options.all_matches)
     fmt::print(stderr, "The record holds no edge for the match {}.\n", match.value().title);

@@ -18,8 +18,6 @@ struct ReportRequest {
   std::string match;
   std::vector<std::string> keys;
   bool all_matches = false;
-  /// If set, it is shown each entry that is read, perhaps more than once.
-  std::function<void(const NodeEntry&)> observe;
 };
 
 /// The record has no such match, site or feed.

@@ -21,7 +21,7 @@ class ReportRows {
   }
   /// Throws std::runtime_error unless the plan or those entries bear out the match's times.
   [[nodiscard]] std::vector<SiteReport> sites();
-  [[nodiscard]] bool is_all_recorded() const { return now_ >= span_.to + (2 * kEntryPeriod); }
+  [[nodiscard]] bool is_all_recorded() const { return now_ >= span_.to + kOverAfter; }
   [[nodiscard]] std::vector<std::string> remarks(const std::vector<SiteReport>& sites) const;
 
  private:

@@ -13,19 +13,16 @@ using enum Blame;
 constexpr Duration kTogether = 1s;
 /// A receiver that hangs up throws away what it holds, so its gap begins before that is seen.
 constexpr Duration kMostHeld = 3s;
-/// An edge that was cut off across a change of source gives the change as the cause of it all. No
-/// change takes longer than the first of these, and other sites may play on through the second.
-constexpr Duration kLongestTakeover = 15s;
-constexpr Duration kLongestSeamOfSources = 2s;
-/// A receiver that is away for longer after we have ended its connection has a fault of its own
-/// too.
+/// A receiver that is away for longer after our hub is back has a fault of its own too.
 constexpr Duration kTimeToCallAgain = 10s;
-/// Frames are taken to be evenly spaced, so the times of two gaps in a row may overlap this much.
-constexpr Duration kOverlapOfNeighbours = 10ms;
 /// A host that is killed takes its last entries with it, and others may be on their way.
 constexpr Duration kLongestUntold = 30s;
+/// Dates are stored to a microsecond, and one that drifts by less than this counts as the same.
+constexpr Duration kRounding = 1ms;
 
-struct Verdict {
+/// A fault, and the time for which a record shows it.
+struct Finding {
+  Spans time;
   Blame blame = kUnknown;
   std::string_view evidence;
 };
@@ -34,233 +31,281 @@ bool has_any_cause(const Run& gap, std::initializer_list<Cause> causes) {
   return std::ranges::any_of(causes, [&](Cause one) { return gap.has_cause(one); });
 }
 
-/// But for the difference in how two records date a frame.
-bool covers(const Spans& time, Span span) {
-  span.to = std::max(span.to, span.from + 1ms);
-  return (span - time).total() <= std::min(kSliver, span.length() / 2);
-}
+/// Frames that came in a burst may take no time.
+Span with_length(const Span& span) { return {span.from, std::max(span.to, span.from + kRounding)}; }
 
 Spans gaps_where(const Account& account, const auto& test) {
   std::vector<Span> spans;
   for (const Run& gap : account.gaps) {
-    if (test(gap)) spans.push_back(gap.span);
+    if (test(gap)) spans.push_back(with_length(gap.span));
   }
-  return Spans(std::move(spans), 1ms);
+  return Spans(std::move(spans), kRounding);
+}
+
+Spans gaps_by(const Account& account, std::string_view cause) {
+  return gaps_where(account, [cause](const Run& gap) { return gap.cause == cause; });
 }
 
 Spans outages_of(const Account& account) {
-  return (spans_of(account.gaps) | account.unrecorded_spans | account.unknown_spans)
+  return (account.lacked_spans | gaps_where(account, [](const Run&) { return true; }))
       .closed(kSliver);
 }
 
-/// The unbroken outage that holds the middle of `span`, or else `span`.
-Span outage_around(const Spans& outages, const Span& span) {
-  const UtcTime middle = span.from + (span.length() / 2);
-  const auto outage = outages.after(middle);
-  return outage != outages.end() && outage->from <= middle ? *outage : span;
+/// The first moment of `time` within `span`, or else the end of that.
+UtcTime first_in(const Spans& time, const Span& span) {
+  const Spans within = span & time;
+  return within.empty() ? span.to : within.hull().from;
 }
 
 /// What the record of one of the site's hosts shows.
-struct HostEvidence {
-  HostEvidence(const HostReport& host, const Airtime::Times& feed)
-      : outages(outages_of(host.account)),
-        unrecorded(host.account.unrecorded_spans),
-        frozen(gaps_where(host.account,
-                          [](const Run& gap) { return gap.has_cause(Cause::kTooLate); })) {
-    const Spans lapses =
-        gaps_where(host.account, [](const Run& gap) { return gap.cause != kNoOutputTookIt; });
-    is_taker(host.name) ? read_hub(lapses, feed) : read_own_host(host.account);
-    for (const Account& output : std::views::values(host.outputs)) read_output(output, lapses);
+struct Witness {
+  Witness(const HostReport& host, const SiteReport& site, const Spans& site_outages)
+      : report(host), outages(outages_of(host.account)) {
+    serving = site_outages.where([&](const Span& outage) {
+      return host.account.played_spans.meets({outage.from - kTogether, outage.from}) &&
+             outages.meets({outage.from, std::min(outage.to, outage.from + kTogether)});
+    });
+    if (is_taker(host.name)) {
+      read_hub(site.testimony);
+    } else {
+      read_own_host();
+    }
+    for (const Account& output : std::views::values(host.outputs)) {
+      const Spans held = gaps_by(output, kTakenBack);
+      const Spans gone = gaps_by(output, kReceiverLeft);
+      visits = visits | held | gone;
+      called = called | gaps_by(output, kReceiverCalled);
+      hang_ups.emplace_back(gone, held | gaps_by(output, kOutputFailed));
+    }
   }
 
+  /// From when a receiver hung up at the start of `outage`, for as long as no call came here. The
+  /// frames that it held are lost just before that is seen. Without those, it hung up earlier. And
+  /// it may have given up on a stream that the host had let lapse.
+  [[nodiscard]] Spans left_in(const Span& outage) const {
+    Spans left;
+    for (const auto& [gone, lost] : hang_ups) {
+      const UtcTime seen = first_in(gone, outage);
+      if (seen < outage.to && seen <= outage.from + kMostHeld &&
+          lost.meets({seen - kSliver, seen}) && !lapses.meets({outage.from, seen}))
+        left = left | (outage & gone) | Span{outage.from, seen};
+    }
+    return left;
+  }
+
+  const HostReport& report;
   Spans outages;
-  Spans unrecorded;
-  Spans frozen;
+  /// The site's outages that began while this host played.
+  Spans serving;
+  /// It lacked the frames.
+  Spans lapses =
+      gaps_where(report.account, [](const Run& gap) { return gap.cause != kNoOutputTookIt; });
   /// It is our hub, and lacked the frames or was down.
   Spans hub_failed;
   /// It is the site's, and had the frames or was frozen.
   Spans stalled;
-  /// A receiver had hung up, and that began the outage.
-  Spans left;
+  /// A receiver hung up, or had done so.
+  Spans visits;
+  Spans called;
+  /// For each output: when its receiver had hung up, and when it failed otherwise.
+  std::vector<std::pair<Spans, Spans>> hang_ups;
 
  private:
-  void read_hub(const Spans& lapses, const Airtime::Times& feed) {
-    hub_failed = lapses;
+  void read_hub(const FeedTestimony& feed) {
+    hub_failed = lapses | report.testimony.down;
     // A hub gets the feed by the way that it reports by.
-    for (const Span& silence : unrecorded.longer_than(kLongestUntold))
+    for (const Span& silence : report.account.unrecorded_spans.longer_than(kLongestUntold))
       hub_failed = hub_failed | (Span{silence.from + kLongestUntold, silence.to} & feed.on_air);
   }
 
   // For some seconds after a freeze an edge blames all on that. So any other cause in the same
   // outage casts doubt on it.
-  void read_own_host(const Account& account) {
-    const Spans late = gaps_where(account, [](const Run& gap) {
-      return !gap.is_estimate && has_any_cause(gap, {Cause::kTooLate, Cause::kWritesQueued});
-    });
-    const Spans others = gaps_where(account, [](const Run& gap) {
-      return gap.frames > 0 && !has_any_cause(gap, {Cause::kTooLate, Cause::kWritesQueued});
-    });
-    stalled =
-        late.where([&](const Span& span) { return !others.meets(outage_around(outages, span)); });
+  void read_own_host() {
+    const auto is_stall = [](const Run& gap) {
+      return has_any_cause(gap, {Cause::kTooLate, Cause::kWritesQueued});
+    };
+    const Spans others = report.testimony.starved | gaps_where(report.account, [&](const Run& gap) {
+                           return gap.frames > 0 && !is_stall(gap);
+                         });
+    stalled = gaps_where(report.account,
+                         [&](const Run& gap) { return !gap.is_estimate && is_stall(gap); }) -
+              outages.where([&](const Span& outage) { return others.meets(outage); });
   }
+};
 
-  // The frames that a receiver held are lost just before its hang-up is seen. Without those, it
-  // hung up in some earlier time. And it may have given up on a stream that the host had let lapse.
-  void read_output(const Account& output, const Spans& lapses) {
-    const Spans gone =
-        gaps_where(output, [](const Run& gap) { return gap.cause == kReceiverLeft; });
-    const Spans lost =
-        gaps_where(output, [](const Run& gap) { return gap.cause == kOutputFailed; });
-    for (const Span& span : gone) {
-      const Span outage = outage_around(outages, {span.from, span.from + 1ms});
-      const bool begins_outage =
-          outages.meets({span.from, span.from + 1ms}) && span.from <= outage.from + kMostHeld;
-      if (begins_outage && lost.meets({span.from - kSliver, span.from}) &&
-          !lapses.meets({outage.from, span.from}))
-        left = left | (gone & outage) | Span{outage.from, span.from};
+using Witnesses = std::vector<Witness>;
+
+/// The source signs these causes into the feed, and a host only passes them on.
+Spans said_by_source(const SiteReport& site) {
+  using enum Cause;
+  Spans said;
+  for (const HostReport& host : site.hosts) {
+    said = said | gaps_where(host.account, [](const Run& gap) {
+             return has_any_cause(gap, {kNoInput, kDamaged, kNumberUsed, kShortened, kNoLease});
+           });
+  }
+  // Another site's frames disprove them, but its entries pass over a single frame.
+  return said - (said & site.testimony.had).longer_than(2 * kSliver);
+}
+
+/// The first sign within `span` that a receiver has been at one of the hosts but `except`, and has
+/// gone again. Or else the end of that.
+UtcTime first_return(const Witnesses& hosts, const Span& span, const Witness* except = nullptr) {
+  UtcTime first = span.to;
+  const auto is_new = [&](const Span& one) { return one.from > span.from + kSliver; };
+  for (const Witness& host : hosts) {
+    if (&host != except) first = std::min(first, first_in(host.visits.where(is_new), span));
+  }
+  return first;
+}
+
+/// The hub that the site was receiving from failed, or all that owed it the feed.
+Spans hubs_failed(const Witnesses& hosts) {
+  Spans any;
+  Spans of_serving;
+  Spans able;
+  for (const Witness& host : hosts) {
+    any = any | host.hub_failed;
+    for (const Span& outage : host.serving) {
+      const Span until_it_moved{outage.from, first_return(hosts, outage, &host)};
+      of_serving = of_serving | (until_it_moved & host.hub_failed);
+    }
+    able = able | (host.report.account.owed_spans - host.hub_failed);
+  }
+  return of_serving | (any - able);
+}
+
+/// From when a hub's process ended until the receiver was back, if that was soon.
+Spans calling_again(const Witnesses& hosts) {
+  Spans time;
+  for (const Witness& host : hosts) {
+    if (!is_taker(host.report.name)) continue;
+    for (const Span& restart : host.report.testimony.restarts) {
+      const auto outage = host.serving.after(restart.from);
+      if (outage == host.serving.end() || outage->from > restart.from + kSliver ||
+          outage->from < restart.from - kMostHeld || outage->to > restart.to + kTimeToCallAgain ||
+          !host.left_in(*outage).empty())
+        continue;
+      time = time | Span{outage->from, first_return(hosts, {restart.from, outage->to})};
     }
   }
-};
+  return time;
+}
 
-class Judge {
- public:
-  Judge(const SiteReport& site, const Airtime::Times& feed)
-      : feed_(feed), outages_(outages_of(site.account)) {
-    for (const HostReport& host : site.hosts) hosts_.emplace_back(host, feed);
+Spans all_stalled(const Witnesses& hosts) {
+  Spans time = kAllTime;
+  for (const Witness& host : hosts) time = time & host.stalled;
+  return time;
+}
+
+/// From a hang-up until the taker called any of its hubs, or one could not have heard it.
+Spans receiver_left(const Witnesses& hosts, const Spans& upstream) {
+  Spans failed;
+  for (const Witness& host : hosts)
+    failed = failed | (host.hub_failed - upstream) | host.report.account.unrecorded_spans;
+  const Spans deaf = failed.longer_than(kTogether);
+  Spans time;
+  for (const Witness& host : hosts) {
+    for (const Span& outage : host.serving) {
+      UtcTime until = first_in(deaf, outage);
+      for (const Witness& other : hosts) {
+        if (&other != &host) until = std::min(until, first_in(other.called, outage));
+      }
+      time = time | (host.left_in(outage) & Span{outage.from, until});
+    }
   }
+  return time - failed;
+}
 
-  [[nodiscard]] Verdict of_gap(const Run& gap) const {
-    if (is_upstream(gap)) return {kOurs, "It arose at our encoder, sources or relays."};
-    if (covers(feed_.unmade, gap.span)) return {kOurs, "No source of ours was on air."};
-    const Span& span = gap.span;
-    const auto hub_failed = [&](const HostEvidence& host) { return covers(host.hub_failed, span); };
-    if (std::ranges::all_of(hosts_, hub_failed) || last_host_shows(&HostEvidence::hub_failed, span))
-      return {kOurs, "Our hub did not have the frames."};
-    if (gap.cause == kNoOutputTookIt && covers(feed_.calling_again, outage_around(outages_, span)))
-      return {kOurs, "Our hub was upgraded or restarted, so your receiver had to call again."};
-    const auto stalled = [&](const HostEvidence& host) { return covers(host.stalled, span); };
-    if (std::ranges::all_of(hosts_, stalled) && covers(feed_.on_air | feed_.played_elsewhere, span))
-      return {kTheirs, "Your host's own record says that it stalled, while the feed was on air."};
-    const auto is_in_doubt = [&](const HostEvidence& host) {
-      return ((host.hub_failed | host.unrecorded) & span).total() > kOverlapOfNeighbours;
-    };
-    if (last_host_shows(&HostEvidence::left, span) && std::ranges::none_of(hosts_, is_in_doubt))
-      return {kTheirs, "Your receiver hung up on a working stream, and no call came after that."};
-    if (gap.cause == kNoOutputTookIt)
-      return {kUnknown,
-              "The host had the feed. The record does not show whether the receiver was away, the "
-              "output failed, or the selected program was absent."};
-    return {kUnknown, "Nothing shows on which side the way to your site failed."};
+/// The first that holds of a time counts.
+std::vector<Finding> findings_of(const SiteReport& site) {
+  const FeedTestimony& feed = site.testimony;
+  const Spans outages = outages_of(site.account);
+  Witnesses hosts;
+  for (const HostReport& host : site.hosts) hosts.emplace_back(host, site, outages);
+  const Spans missed = gaps_where(site.account, [](const Run&) { return true; });
+  const Spans upstream = said_by_source(site);
+  return {{upstream, kOurs, "It arose at our encoder or sources."},
+          {feed.unmade | (feed.silent & missed), kOurs, "No source of ours was on air."},
+          {hubs_failed(hosts), kOurs, "Our hub was down, or did not have the frames."},
+          {calling_again(hosts) & gaps_by(site.account, kNoOutputTookIt), kOurs,
+           "Our hub was upgraded or restarted, so your receiver had to call again."},
+          {all_stalled(hosts) & feed.on_air & missed, kTheirs,
+           "Your host's own record says that it stalled, while the feed was on air."},
+          {receiver_left(hosts, upstream) & missed, kTheirs,
+           "Your receiver hung up on a working stream, and no call came after that."}};
+}
+
+/// The parts of `span` that are in `time`, but for the difference in how two records date a frame.
+Spans shown_by(const Spans& time, const Span& span) {
+  const Duration doubt = std::min(kSliver, span.length() / 2);
+  const Spans shown = span - (span - time).longer_than(doubt);
+  return shown.where([&](const Span& part) {
+    return part.length() >= doubt && 2 * (part & time).total() >= part.length();
+  });
+}
+
+/// Adds `whole` in parts, each with its fault. Where no record shows one, `otherwise` says why.
+void add_parts(std::vector<BlamedGap>& gaps, const Run& whole, bool is_counted,
+               std::span<const Finding> findings, std::string_view otherwise) {
+  const auto add = [&](const Spans& time, Blame blame, std::string_view evidence) {
+    for (const Span& span : time) {
+      const Run part = span == with_length(whole.span) ? whole : cut(whole, span);
+      gaps.push_back({part.span, is_counted ? std::optional(part.frames) : std::nullopt,
+                      whole.cause, blame, evidence});
+    }
+  };
+  Spans rest = with_length(whole.span);
+  for (const auto& [time, blame, evidence] : findings) {
+    Spans shown;
+    for (const Span& span : rest) shown = shown | shown_by(time, span);
+    add(shown, blame, evidence);
+    rest = rest - shown;
   }
+  add(rest, kUnknown, otherwise);
+}
 
-  [[nodiscard]] Spans with_all_hubs_down() const {
-    Spans down = kAllTime;
-    for (const HostEvidence& host : hosts_) down = down & host.hub_failed;
-    return down;
-  }
-
- private:
-  [[nodiscard]] bool is_upstream(const Run& gap) const {
-    using enum Cause;
-    // An edge that wakes still gives the silence from before its freeze, which may be long over.
-    if (gap.has_cause(kSourceSilent)) return !follows_freeze(gap.span);
-    if (!gap.has_cause(kSourceChanged))
-      return has_any_cause(gap, {kNoInput, kDamaged, kNumberUsed, kShortened, kNoLease});
-    const Duration others_played = (gap.span & feed_.played_elsewhere).total();
-    return gap.span.length() <= kLongestTakeover && others_played <= kLongestSeamOfSources;
-  }
-
-  /// Whether one of the site's hosts was frozen earlier in the same outage.
-  [[nodiscard]] bool follows_freeze(const Span& span) const {
-    const Span earlier{std::min(outage_around(outages_, span).from, span.from), span.from};
-    return std::ranges::any_of(
-        hosts_, [&](const HostEvidence& host) { return !(host.frozen & earlier).empty(); });
-  }
-
-  /// Whether it holds of a host that was playing until the site's outage began.
-  [[nodiscard]] bool last_host_shows(Spans HostEvidence::* sign, const Span& span) const {
-    const UtcTime began = outage_around(outages_, span).from;
-    return std::ranges::any_of(hosts_, [&](const HostEvidence& host) {
-      return covers(host.*sign, span) &&
-             abs(outage_around(host.outages, span).from - began) <= kTogether;
-    });
-  }
-
-  const Airtime::Times& feed_;
-  Spans outages_;
-  std::vector<HostEvidence> hosts_;
-};
+Spans unlisted(const Account& account, std::span<const BlamedGap> gaps) {
+  std::vector<Span> spans;
+  Duration listed{};
+  for (const BlamedGap& gap : gaps) listed += spans.emplace_back(gap.span).length();
+  // Two leaders may have given one moment two dates.
+  if (listed + kRounding >= account.owed - account.played - account.standby) return {};
+  return (account.lacked_spans - Spans(std::move(spans))).longer_than(kRounding);
+}
 
 }  // namespace
 
-void Airtime::add(const NodeEntry& named, std::string_view site) {
-  const Entry& entry = named.entry;
-  if (named.site == site && is_taker(named.node) && entry.tells_of_play()) {
-    Boot& boot = hubs_[named.node][named.boot];
-    boot.first_entry = std::min(boot.first_entry, entry.from);
-    if (entry.kind == kPlayedEntry) boot.played_until = std::max(boot.played_until, entry.to);
-  }
-  const bool is_on_air = named.role == Role::kSource && entry.kind == kOnAirEntry;
-  if (!is_on_air && (entry.kind != kPlayedEntry || named.site == site)) return;
-  const Duration offset =
-      date_offsets_.try_emplace(entry.dating.timeline, entry.dating.offset).first->second;
-  has_two_dates_ |= entry.dating.timeline != 0 && abs(entry.dating.offset - offset) > kSliver;
-  std::vector<Span>& spans = (is_on_air ? on_air_ : played_)[named.node];
-  if (!spans.empty() && entry.from >= spans.back().from && entry.from <= spans.back().to + 1ms) {
-    spans.back().to = std::max(spans.back().to, entry.to);
-  } else {
-    spans.push_back(entry.span());
-  }
-}
-
-Spans Airtime::calling_again() const {
-  std::vector<Span> spans;
-  for (const auto& boots : std::views::values(hubs_)) {
-    for (const auto& [id, last] : boots) {
-      for (const auto& [next_id, next] : boots) {
-        if (next_id != id && abs(next.first_entry - last.played_until) <= kMostHeld &&
-            next.first_entry > last.first_entry)
-          spans.push_back({last.played_until, last.played_until + kTimeToCallAgain});
-      }
-    }
-  }
-  return Spans(std::move(spans));
-}
-
-Airtime::Times Airtime::times() const {
-  if (has_two_dates_) return {};
-  const auto joined = [](const ByNode& nodes) {
-    std::vector<Span> all;
-    for (const auto& [node, spans] : nodes) all.insert(all.end(), spans.begin(), spans.end());
-    return Spans(std::move(all), kSliver);
-  };
-  Times times{joined(on_air_), joined(played_)};
-  times.unmade =
-      Span{kAllTime.from, times.on_air.hull().to} - times.on_air - times.played_elsewhere;
-  times.calling_again = calling_again();
-  return times;
-}
-
-std::vector<BlamedGap> blame_gaps(const SiteReport& site, const Airtime::Times& feed) {
-  const Judge judge(site, feed);
+std::vector<BlamedGap> blame_gaps(const SiteReport& site) {
+  constexpr std::string_view kNoSide = "Nothing shows on which side the way to your site failed.";
+  const std::vector<Finding> findings = findings_of(site);
+  const Account& account = site.account;
   std::vector<BlamedGap> gaps;
-  for (const Run& gap : site.account.gaps) {
-    const auto [blame, evidence] = judge.of_gap(gap);
-    gaps.push_back({gap.span, gap.frames, gap.cause, blame, evidence});
+  for (const Run& gap : account.gaps) {
+    add_parts(gaps, gap, true, findings,
+              gap.cause != kNoOutputTookIt
+                  ? kNoSide
+                  : "The host had the feed. The record does not show whether the receiver was "
+                    "away, the output failed, or the selected program was absent.");
   }
-  const auto add_times = [&gaps](const Spans& time, const char* cause, const Verdict& verdict) {
+  const auto add_times = [&](const Spans& time, const char* cause, std::string_view otherwise) {
     for (const Span& span : time)
-      gaps.push_back({span, std::nullopt, cause, verdict.blame, verdict.evidence});
+      add_parts(gaps, {.span = span, .cause = cause}, false, findings, otherwise);
   };
-  const Spans& unrecorded = site.account.unrecorded_spans;
-  const Spans hubs_down = unrecorded & judge.with_all_hubs_down();
-  add_times(hubs_down, "unrecorded", {kOurs, "Our hub was down or cut off."});
-  add_times(unrecorded - hubs_down, "unrecorded",
-            {kUnknown, "The host was down or cut off, or it played and its record is lost."});
-  add_times(site.account.unknown_spans, "not seen",
-            {kUnknown, "Nobody saw whether these frames were played or missed."});
+  add_times(account.unrecorded_spans, "unrecorded",
+            "The host was down or cut off, or it played and its record is lost.");
+  add_times(account.unknown_spans, "not seen",
+            "Nobody saw whether these frames were played or missed.");
+  add_times(account.joining_spans, "joining", "The host or its right had only just begun.");
+  add_times(account.down_by_dates_spans, "all nodes were down",
+            "No node ran, on either side, and only two dates measure the time.");
+  add_times(unlisted(account, gaps), "part of a missed frame", kNoSide);
   std::ranges::stable_sort(gaps, {}, &BlamedGap::span);
   return gaps;
+}
+
+bool lists_all(const Account& account, std::span<const BlamedGap> gaps) {
+  return unlisted(account, gaps).empty();
 }
 
 }  // namespace lockstep

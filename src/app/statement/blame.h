@@ -1,10 +1,9 @@
 #pragma once
 
-// Says whose fault each of a site's gaps was. Money hangs on the word, so it is `ours` or `theirs`
-// only where the signed record shows it, and otherwise `unknown`. A line that fails between two
-// companies shows nothing, whichever end it failed at (journal/statements.md).
-
-#include <map>
+// Says whose fault each of a site's gaps was. Money hangs on the word, so a time is `ours` or
+// `theirs` only where a record shows the fault, and otherwise `unknown`. An edge that lacks frames
+// can only guess why, and a line that fails between two companies shows nothing, whichever end it
+// failed at (journal/blame-by-record.md).
 
 #include "core/account/account.h"
 
@@ -12,44 +11,6 @@ namespace lockstep {
 
 enum class Blame : std::uint8_t { kOurs, kTheirs, kUnknown };
 inline constexpr std::array<std::string_view, 3> kBlameNames{"ours", "theirs", "unknown"};
-
-/// When one feed was there to be had, by the word of the sources, other sites and hubs.
-class Airtime {
- public:
-  /// Takes the feed's entries in any order, and more than once.
-  void add(const NodeEntry& named, std::string_view site);
-
-  /// Each is empty if the entries' dates cannot be compared.
-  struct Times {
-    Spans on_air;
-    Spans played_elsewhere;
-    /// Up to the last time on air: no source published, and no other site played.
-    Spans unmade;
-    /// A hub's process had just been replaced, and the site had been receiving from it until then.
-    Spans calling_again;
-  };
-  [[nodiscard]] Times times() const;
-
- private:
-  /// By node, so that each entry can extend the last.
-  using ByNode = std::map<std::string, std::vector<Span>>;
-
-  /// One start of a hub, as the site's host.
-  struct Boot {
-    UtcTime first_entry = kAllTime.to;
-    UtcTime played_until{};
-  };
-
-  [[nodiscard]] Spans calling_again() const;
-
-  /// By host, and by boot.
-  std::map<std::string, std::map<std::uint32_t, Boot>> hubs_;
-  ByNode on_air_;
-  ByNode played_;
-  /// By timeline.
-  std::map<std::uint32_t, Duration> date_offsets_;
-  bool has_two_dates_ = false;
-};
 
 struct BlamedGap {
   Span span;
@@ -60,7 +21,11 @@ struct BlamedGap {
   std::string_view evidence;
 };
 
-/// The site's gaps, and its unrecorded and unknown times, in order.
-std::vector<BlamedGap> blame_gaps(const SiteReport& site, const Airtime::Times& feed);
+/// All the time that the site was owed and neither played nor had on standby, in order. A gap is
+/// split where the evidence changes.
+std::vector<BlamedGap> blame_gaps(const SiteReport& site);
+
+/// Whether `gaps` have all of that time.
+bool lists_all(const Account& account, std::span<const BlamedGap> gaps);
 
 }  // namespace lockstep

@@ -66,6 +66,11 @@ void write_for_all(const fs::path& file, std::string_view text) {
 
 void write_statement(StatementOptions options) {
   const Credentials node = read_config(options.node).credentials;
+  if (node.certificate.role == Role::kRelay) {
+    throw std::runtime_error(options.node +
+                             " is a relay's file, and its key is not the one that checks "
+                             "statements; name a source's file");
+  }
   const StatementKey key(node);
   if (options.prints_key) return print(key.public_key() + "\n");
   ReportRequest& request = options.request;
@@ -74,17 +79,14 @@ void write_statement(StatementOptions options) {
   if (options.out.empty() && !options.prints_bundle)
     throw std::runtime_error(fmt::format("name the file, as in --out {}.json", site));
 
-  std::map<std::string, Airtime> airtimes;
   if (request.paths.empty()) request.paths = {options.node};
-  request.observe = [&](const NodeEntry& entry) { airtimes[entry.feed].add(entry, site); };
   const std::vector<Report> reports = reports_of_site(request);
   for (const Report& report : reports) {
     if (report.record.proof == Proof::kEdited)
       throw std::runtime_error("the record has been edited, so no statement is signed");
   }
   const Json statement = statement_json(
-      {site, node.certificate.feed, node.certificate.name, key.public_key(), utc_now()}, reports,
-      airtimes);
+      {site, node.certificate.feed, node.certificate.name, key.public_key(), utc_now()}, reports);
   std::string text = json_text(statement, 2);
   text = key.signed_text(text.substr(0, text.rfind('\n')), kInJson);
   const std::string page = key.signed_text(statement_page(statement), kInHtml);
@@ -104,7 +106,9 @@ void write_statement(StatementOptions options) {
   print(fmt::format(
       "Wrote {0}, {0}.minisig and {1}.{3}\nCheck it with: lockstep verify {0} --key {2}\n",
       options.out, page_file.string(), key.public_key(),
-      statement.at("final") == true ? "" : " It is not final, since its time is not over."));
+      statement.at("final") == true
+          ? ""
+          : " It is not final, since its time is not over or not all recorded."));
 }
 
 void verify_statement(const VerifyOptions& options) {

@@ -1,5 +1,7 @@
 #include "app/statement/statement.h"
 
+#include <fmt/format.h>
+
 #include "core/base/utc_text.h"
 
 namespace lockstep {
@@ -38,10 +40,10 @@ Json by_fault(std::span<const BlamedGap> gaps) {
 }
 
 /// `reported` is the site's row of the report.
-Json feed_json(const Json& reported, std::span<const BlamedGap> gaps, bool is_final) {
+Json feed_json(const Json& reported, std::span<const BlamedGap> gaps, bool is_over) {
   Json row{
       {"feed", reported.at("feed")},
-      {"availability_percent", is_final ? reported.value("availability_percent", Json()) : Json()}};
+      {"availability_percent", is_over ? reported.value("availability_percent", Json()) : Json()}};
   for (const char* name : kCounts) row[name] = reported.at(name);
   for (const char* name : kTimes) row[name] = reported.at(name);
   for (const char* name : {"not_owed_seconds", "played_means"}) {
@@ -80,28 +82,41 @@ Json date_json(UtcTime date) {
   return date > kAllTime.from && date < kAllTime.to ? Json(utc_text(date)) : Json();
 }
 
+bool is_final(const Report& report) {
+  return report.is_over && std::ranges::all_of(report.sites, [](const SiteReport& site) {
+           return site.awaited.empty();
+         });
+}
+
+Json match_json(const Report& report) {
+  const Json reported = whole_report_json(report);
+  Json feeds = Json::array();
+  Json remarks = reported.at("remarks");
+  for (size_t index = 0; const SiteReport& site : report.sites) {
+    const std::vector<BlamedGap> gaps = blame_gaps(site);
+    if (!lists_all(site.account, gaps))
+      throw std::runtime_error("the times of " + site.feed +
+                               " do not add up, so nothing is signed");
+    feeds.push_back(feed_json(reported.at("sites").at(index++), gaps, report.is_over));
+    for (const std::string& node : report.is_over ? site.awaited : std::vector<std::string>{}) {
+      remarks.push_back(fmt::format("{}: {} may still hand in entries for this time", site.feed,
+                                    node.empty() ? "a source" : node));
+    }
+  }
+  return {{"match", report.match.empty() ? Json() : Json(report.match)},
+          {"from", date_json(report.span.from)},
+          {"to", date_json(report.span.to)},
+          {"final", is_final(report)},
+          {"record", reported.at("record")},
+          {"remarks", std::move(remarks)},
+          {"feeds", std::move(feeds)}};
+}
+
 }  // namespace
 
-Json statement_json(const StatementHeading& heading, const std::vector<Report>& reports,
-                    const std::map<std::string, Airtime>& airtimes) {
-  std::map<std::string, Airtime::Times> times;
-  for (const auto& [feed, airtime] : airtimes) times[feed] = airtime.times();
+Json statement_json(const StatementHeading& heading, const std::vector<Report>& reports) {
   Json matches = Json::array();
-  for (const Report& report : reports) {
-    const Json reported = whole_report_json(report);
-    Json feeds = Json::array();
-    for (size_t index = 0; const SiteReport& site : report.sites) {
-      feeds.push_back(feed_json(reported.at("sites").at(index++),
-                                blame_gaps(site, times[site.feed]), report.is_final));
-    }
-    matches.push_back({{"match", report.match.empty() ? Json() : Json(report.match)},
-                       {"from", date_json(report.span.from)},
-                       {"to", date_json(report.span.to)},
-                       {"final", report.is_final},
-                       {"record", reported.at("record")},
-                       {"remarks", reported.at("remarks")},
-                       {"feeds", std::move(feeds)}});
-  }
+  std::ranges::transform(reports, std::back_inserter(matches), match_json);
   const bool can_be_added = std::ranges::count(reports, true, &Report::shares_time) < 2;
   return {{"lockstep_statement", 1},
           {"site", heading.site},
@@ -109,7 +124,7 @@ Json statement_json(const StatementHeading& heading, const std::vector<Report>& 
           {"made", utc_text(heading.made)},
           {"signed_by", heading.signer},
           {"public_key", heading.public_key},
-          {"final", std::ranges::all_of(reports, &Report::is_final)},
+          {"final", std::ranges::all_of(reports, is_final)},
           {"total", can_be_added ? total_of(matches) : Json()},
           {"matches", std::move(matches)}};
 }

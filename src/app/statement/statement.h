@@ -18,9 +18,9 @@ struct StatementHeading {
   UtcTime made{};
 };
 
-/// `reports` have rows for that site alone. `airtimes` are by feed.
-Json statement_json(const StatementHeading& heading, const std::vector<Report>& reports,
-                    const std::map<std::string, Airtime>& airtimes);
+/// `reports` have rows for that site alone. Throws std::runtime_error unless each moment that
+/// it was owed is played, on standby or in a listed gap.
+Json statement_json(const StatementHeading& heading, const std::vector<Report>& reports);
 
 /// The same for people, as a page that needs no other file.
 std::string statement_page(const Json& statement);

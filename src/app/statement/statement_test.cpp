@@ -1,4 +1,4 @@
-// lab/sim/record_test.cpp holds the blame for sites with edges against the faults of random worlds.
+// random_days_test.cpp and lab/sim/record_test.cpp hold the blame against random faults.
 
 #include "app/statement/statement.h"
 
@@ -28,17 +28,24 @@ lockstep::Run gap(Duration from, Duration to, Cause cause) {
   return gap(from, to, to_string(cause));
 }
 
-const Airtime::Times kAllOnAir{.on_air = at(0s, 100s), .played_elsewhere = at(0s, 100s)};
+const FeedTestimony kAllOnAir{.on_air = at(0s, 100s), .had = at(0s, 100s)};
 
 HostReport hub(const std::string& name, const Runs& gaps, const Runs& of_output = {}) {
   return {name, {.gaps = gaps}, {{"srt://:9000", {.gaps = of_output.empty() ? gaps : of_output}}}};
 }
 
-/// The site lacks what its first host lacks.
-std::vector<Blame> blames(const std::vector<HostReport>& hosts,
-                          const Airtime::Times& feed = kAllOnAir) {
+/// The site lacks what its first host lacks, and each plays the rest.
+std::vector<Blame> blames(std::vector<HostReport> hosts, const FeedTestimony& feed = kAllOnAir) {
+  for (HostReport& host : hosts) {
+    Account& account = host.account;
+    account.owed_spans = at(0s, 100s);
+    account.lacked_spans =
+        spans_of(account.gaps) | account.unrecorded_spans | account.down_by_dates_spans;
+    account.played_spans = account.owed_spans - account.lacked_spans;
+  }
   std::vector<Blame> all;
-  for (const BlamedGap& one : blame_gaps({.account = hosts[0].account, .hosts = hosts}, feed))
+  for (const BlamedGap& one :
+       blame_gaps({.account = hosts[0].account, .hosts = hosts, .testimony = feed}))
     all.push_back(one.blame);
   return all;
 }
@@ -64,12 +71,24 @@ TEST(Blame, AStallIsTheirsOnlyIfNothingElseFailed) {
   EXPECT_THAT(blames({hub("tv2@a", {late})}), ElementsAre(kOurs));
 }
 
-TEST(Blame, TheSourcesSilenceProvesNothingAfterAFreezeInTheSameOutage) {
+TEST(Blame, AnEdgesGuessAtTheSourcesFaultProvesNothing) {
   const Runs gaps{gap(10s, 15s, Cause::kSourceSilent), gap(15s, 30s, Cause::kTooLate),
-                  gap(30s, 31s, Cause::kSourceSilent), gap(40s, 45s, Cause::kSourceSilent)};
-  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}), ElementsAre(kOurs, kUnknown, kUnknown, kOurs));
+                  gap(30s, 31s, Cause::kSourceSilent), gap(40s, 45s, Cause::kSourceChanged)};
+  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.on_air = at(0s, 100s)}),
+              testing::Each(kUnknown));
   EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.unmade = at(10s, 45s)}), testing::Each(kOurs));
+  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.unmade = at(10s, 42s)}),
+              ElementsAre(kOurs, kOurs, kOurs, kOurs, kUnknown));
   EXPECT_THAT(blames({hub("tv2@a", gaps)}), testing::Each(kOurs));
+}
+
+TEST(Blame, TheSourcesSilenceProvesNothingWhereTheSitesRecordIsLackingToo) {
+  const FeedTestimony silent{.silent = at(10s, 20s)};
+  EXPECT_THAT(blames({{"oslo", {.gaps = {gap(10s, 20s, Cause::kCutOff)}}}}, silent),
+              ElementsAre(kOurs));
+  const HostReport unheard{"oslo", {.unrecorded_spans = at(10s, 20s)}};
+  EXPECT_THAT(blames({unheard}, silent), ElementsAre(kUnknown));
+  EXPECT_THAT(blames({unheard}, {.unmade = at(10s, 20s)}), ElementsAre(kOurs));
 }
 
 TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
@@ -85,6 +104,10 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
   EXPECT_THAT(blames({hub("tv2@a", dark, {gap(10s, 20s, kOutputFailed)})}), ElementsAre(kUnknown));
   EXPECT_THAT(blames({left, {"tv2@b", {.unrecorded_spans = at(5s, 30s)}}}), ElementsAre(kUnknown))
       << "it may have left for the hub that was down";
+  EXPECT_THAT(blames({left, hub("tv2@b", {gap(0s, 100s, kNoOutputTookIt)},
+                                {gap(12s, 17s, kReceiverCalled)})}),
+              ElementsAre(kTheirs, kUnknown))
+      << "its other hub refused it";
   const HostReport left_before =
       hub("tv2@b", {gap(1s, 100s, kNoOutputTookIt)}, {gap(1s, 100s, kReceiverLeft)});
   EXPECT_THAT(blames({hub("tv2@a", dark), left_before}), ElementsAre(kUnknown))
@@ -109,25 +132,23 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
 }
 
 TEST(Blame, AHubsUpgradeIsOursIfTheReceiverWasThereAndSoonCameBack) {
-  const auto upgraded = [](Duration played_until) {
-    Airtime airtime;
-    const auto add = [&](std::uint32_t boot, std::string_view kind, const Span& span) {
-      airtime.add({.node = "tv2@a",
-                   .site = "tv2",
-                   .boot = boot,
-                   .entry{std::string(kind), span.from, span.to}},
-                  "tv2");
-    };
-    add(1, kPlayedEntry, at(0s, played_until));
-    add(2, kGapEntry, at(10s, 11s));
-    return airtime.times();
+  const auto upgraded = [](Duration from, Duration to) {
+    HostReport host = hub("tv2@a", {gap(from, to, kNoOutputTookIt)});
+    host.testimony.restarts = {at(10s, 10s)};
+    return blames({host});
   };
-  EXPECT_THAT(blames({hub("tv2@a", {gap(10s, 11s, kNoOutputTookIt)})}, upgraded(10s)),
-              ElementsAre(kOurs));
-  EXPECT_THAT(blames({hub("tv2@a", {gap(10s, 60s, kNoOutputTookIt)})}, upgraded(10s)),
-              ElementsAre(kUnknown));
-  EXPECT_THAT(blames({hub("tv2@a", {gap(4s, 11s, kNoOutputTookIt)})}, upgraded(4s)),
-              ElementsAre(kUnknown));
+  EXPECT_THAT(upgraded(10s, 11s), ElementsAre(kOurs));
+  EXPECT_THAT(upgraded(10s, 60s), ElementsAre(kUnknown));
+  EXPECT_THAT(upgraded(4s, 11s), ElementsAre(kUnknown));
+}
+
+TEST(Blame, ATimeWithAllNodesDownIsListed) {
+  HostReport host{"tv2@a", {.down_by_dates_spans = at(10s, 22s)}};
+  host.testimony.down = at(10s, 22s);
+  EXPECT_THAT(blames({host}), ElementsAre(kOurs));
+  host.name = "oslo";
+  EXPECT_THAT(blames({host}), ElementsAre(kUnknown));
+  EXPECT_FALSE(lists_all({.owed = 12s, .lacked_spans = at(10s, 22s)}, {}));
 }
 
 TEST(Blame, ASilentHubIsDownOnceItsLastEntriesCannotExplainIt) {
@@ -148,14 +169,14 @@ Report match_report(const std::string& name, const Runs& gaps) {
           .match_length = 5s,
           .match = name,
           .span = at(0s, 5s),
-          .is_final = true};
+          .is_over = true};
 }
 
 TEST(Statement, AddsUpItsMatchesUnlessTheyShareTime) {
   std::vector reports{match_report("semi", {gap(1s, 2s, Cause::kDamaged)}),
                       match_report("final", {gap(1s, 2s, "<script>")})};
-  reports[1].is_final = false;
-  const Json statement = statement_json({.site = "oslo"}, reports, {});
+  reports[1].is_over = false;
+  const Json statement = statement_json({.site = "oslo"}, reports);
   EXPECT_EQ(statement["total"]["frames_played"], 200);
   EXPECT_EQ(json_text(statement["total"]["by_fault"]),
             R"({"ours":{"frames":25,"seconds":1.0},"theirs":{"frames":0,"seconds":0.0},)"
@@ -166,7 +187,16 @@ TEST(Statement, AddsUpItsMatchesUnlessTheyShareTime) {
   EXPECT_THAT(statement_page(statement), HasSubstr("&#60;script&#62;"));
 
   reports[0].shares_time = reports[1].shares_time = true;
-  EXPECT_THAT(statement_page(statement_json({.site = "oslo"}, reports, {})), HasSubstr("no total"));
+  EXPECT_THAT(statement_page(statement_json({.site = "oslo"}, reports)), HasSubstr("no total"));
+}
+
+TEST(Statement, IsNotFinalWhileAHostMayHandInEntries) {
+  Report report = match_report("semi", {gap(1s, 2s, Cause::kDamaged)});
+  EXPECT_EQ(statement_json({}, {report})["final"], true);
+  report.sites[0].awaited = {"oslo"};
+  const Json statement = statement_json({}, {report});
+  EXPECT_EQ(statement["final"], false);
+  EXPECT_THAT(statement_page(statement), HasSubstr("oslo may still hand in"));
 }
 
 TEST(Statement, HasTheReportsFiguresAndBlamesNobodyForUnknownTime) {
@@ -178,7 +208,7 @@ TEST(Statement, HasTheReportsFiguresAndBlamesNobodyForUnknownTime) {
                         .unknown_spans = at(10s, 16s)};
   const Report report{
       .sites = {{"world", "tv2", account, {{"tv2@a", account, {{"srt://:9", account}}}}}}};
-  const Json total = statement_json({.site = "tv2"}, {report}, {})["total"];
+  const Json total = statement_json({.site = "tv2"}, {report})["total"];
   EXPECT_EQ(total["frames_missed"], 100);
   EXPECT_EQ(total["missed_seconds"], 4);
   EXPECT_EQ(total["unknown_seconds"], 6);

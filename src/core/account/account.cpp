@@ -1,5 +1,6 @@
 #include "core/account/account.h"
 
+#include "core/account/by_name.h"
 #include "core/account/output_times.h"
 #include "core/base/ensure.h"
 
@@ -23,6 +24,16 @@ Spans time_as(const Runs& played, std::string_view cause) {
   std::vector<Span> spans;
   for (const Run& run : played) {
     if (run.cause == cause) spans.push_back(run.span);
+  }
+  return Spans(std::move(spans));
+}
+
+/// Of the gaps whose frames a source had. The pause before a slate has none of the slate's.
+Spans time_of_sent(const Runs& gaps) {
+  std::vector<Span> spans;
+  for (const Run& gap : gaps) {
+    if (gap.frames > 0 && !gap.has_cause(Cause::kNoInput) && !gap.has_cause(Cause::kDamaged))
+      spans.push_back(gap.span);
   }
   return Spans(std::move(spans));
 }
@@ -154,8 +165,11 @@ Spans moments_in(const Runs& runs, const Span& dates) {
 
 bool is_rest_of(const Run& gap, const Run& piece) {
   if (piece.cause != gap.cause) return false;
-  if (gap.is_numbered() && piece.is_numbered())
-    return piece.epoch == gap.epoch && piece.first == gap.last + 1;
+  // A pause between the two is listed by itself.
+  if (gap.is_numbered() && piece.is_numbered()) {
+    return piece.epoch == gap.epoch && piece.first == gap.last + 1 &&
+           piece.span.from <= gap.span.to + kLongestUsualPause;
+  }
   return gap.is_estimate && piece.is_estimate &&
          std::chrono::abs(piece.span.from - gap.span.to) < 1ms;
 }
@@ -221,16 +235,19 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   Debt site_debt;
   Spans unheard;
   Spans lacked;
+  Spans wanted_by_site;
   UtcTime slowest = kAllTime.to;
   UtcTime furthest{};
   for (const auto& [host_name, host] : hosts) {
     Entitlement terms = entitlement(feed_, axis_, air_, name, host_name, *host);
-    const Spans unneeded = axis_.place(host->unneeded).closed(kShortestAbsence);
+    const Spans wanted = wanted_by_name(host_name, *host, axis_, terms);
+    const Spans unneeded = axis_.place(host->unneeded).closed(kShortestAbsence) - wanted;
     terms.excused = terms.excused | unneeded;
     terms.withheld = terms.withheld | unneeded;
     Playback playback = playback_of(host->boots, feed_, axis_, air_, terms);
+    miss_standby(playback.frames, wanted);
     playback.doubtful =
-        playback.doubtful | axis_.place(host->maybe_unneeded).closed(kShortestAbsence);
+        playback.doubtful | (axis_.place(host->maybe_unneeded).closed(kShortestAbsence) - wanted);
     playback.holes = axis_.place(host->holes);
     whole.holes = whole.holes | playback.holes;
     const Debt debt = debt_of(*host, playback, terms, on_air);
@@ -243,12 +260,13 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
     }
     site_debt = {site_debt.owed | debt.owed, site_debt.joining | debt.joining,
                  site_debt.maybe | debt.maybe};
-    unheard = unheard | (may_have_played(*host, playback) - terms.away);
+    const Spans recorded = (playback.frames.time() | spans_of(playback.stalls)).closed(kSliver);
+    unheard = unheard | (may_have_played(*host, recorded) - terms.away);
+    wanted_by_site = wanted_by_site | wanted;
     lacked = lacked | decoder_lacks(playback.frames, debt.owed);
     whole.doubtful =
         whole.doubtful | playback.doubtful | time_as(playback.frames.gaps, kFateUnknown);
     append(whole.stalls, playback.stalls);
-    append(played_by_any, playback.frames.played);
     parts.push_back(std::move(playback.frames));
     slowest = std::min(slowest, host->told_until);
     furthest = std::max(furthest, host->told_until);
@@ -256,6 +274,10 @@ SiteReport Accountant::site(const std::string& name, const Hosts& hosts, const S
   // What one host lacks is the site's loss only once the others have had their say.
   const Span untold{slowest < furthest ? slowest - kDoubt : slowest, kAllTime.to};
   unheard = unheard.longer_than(kSliver) | untold;
+  for (Coverage& part : parts) {
+    miss_standby(part, wanted_by_site);
+    append(played_by_any, part.played);
+  }
   whole.doubtful = whole.doubtful | drop_unwatched(parts, lacked);
   whole.frames = overlay(std::move(parts));
   whole.frames.gaps = outside(whole.frames.gaps, unheard);
@@ -315,16 +337,20 @@ Accountant::Debt Accountant::debt_of(const HostRecord& host, const Playback& pla
 
 // A host with no entries was down, unless it had no time to make them or the sources have lost
 // theirs too. Then it may have played what its twin missed.
-Spans Accountant::may_have_played(const HostRecord& host, const Playback& playback) const {
-  const Spans recorded = (playback.frames.time() | spans_of(playback.stalls)).closed(kSliver);
+Spans Accountant::may_have_played(const HostRecord& host, const Spans& recorded) const {
   std::vector<Span> spans;
+  std::vector<Span> runs;
   for (const auto& [id, boot] : host.boots) {
-    if (!boot.untold) continue;
-    Span& span = spans.emplace_back(axis_.place(boot.untold->span, boot.untold->dating));
-    const auto next = recorded.after(span.from + kSliver);
-    if (next != recorded.end()) span.to = std::min(span.to, next->from);
+    if (boot.untold) spans.push_back(axis_.place(boot.untold->span, boot.untold->dating));
+    for (const Run& run : boot.frames.played) runs.push_back(axis_.place(run.span, run.dating));
   }
-  return Spans(std::move(spans)) | (air_.lost - playback.frames.time());
+  // A gap is told at once, and the frames that follow it only later. So that proves no end.
+  const Spans played(std::move(runs));
+  for (Span& span : spans) {
+    const auto next = played.after(span.from + kSliver);
+    if (next != played.end()) span.to = std::min(span.to, next->from);
+  }
+  return (Spans(std::move(spans)) | air_.lost) - recorded;
 }
 
 void Accountant::add_outputs(HostReport& report, const HostRecord& host, const Playback& playback,
@@ -402,9 +428,14 @@ Account Accountant::settle(Playback playback, const Spans& slate, const Debt& de
                   .slate = ((output & with_pauses(slate) & asked) - late).total(),
                   .late = (late & asked).total(),
                   .apart = (output & air_.apart & asked).total(),
-                  .missed_slate = (missed & air_.slate & asked).total(),
+                  .missed_slate = (missed & air_.slate & time_of_sent(frames.gaps) & asked).total(),
                   .unrecorded_spans = axis_.dates_of(unrecorded),
-                  .unknown_spans = axis_.dates_of(unknown & asked)};
+                  .unknown_spans = axis_.dates_of(unknown & asked),
+                  .joining_spans = axis_.dates_of(joining & asked),
+                  .down_by_dates_spans = axis_.dates_of(down & axis_.between_timelines() & asked),
+                  .owed_spans = axis_.dates_of(owed & asked),
+                  .played_spans = axis_.dates_of(output & asked),
+                  .lacked_spans = axis_.dates_of((owed - played) & asked)};
   account.down_in_standby = axis_.dates_of(unrecorded & absent.where([&](const Span& span) {
     return standby.meets({span.from - kSliver, span.from}) &&
            standby.meets({span.to, span.to + kSliver});

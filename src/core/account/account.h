@@ -47,7 +47,7 @@ struct Account {
   /// The part of `played` in which two sources may have led at different times, so that their sites
   /// were not in step.
   Duration apart{};
-  /// The part of `missed` in which the source's slate was up.
+  /// The part of `missed` whose frames were the source's slate.
   Duration missed_slate{};
   /// The part of `missed` in which the source had no input, and saw no sign that frames were made.
   Duration without_input{};
@@ -60,6 +60,12 @@ struct Account {
   Runs gaps;
   Spans unrecorded_spans;
   Spans unknown_spans;
+  Spans joining_spans;
+  Spans down_by_dates_spans;
+  Spans owed_spans;
+  // The parts of those that were played, and that were neither played nor on standby.
+  Spans played_spans;
+  Spans lacked_spans;
   /// The moments before which pictures may be lacking that no figure above has.
   std::vector<UtcTime> holes;
   /// The unrecorded ones with standby on both sides.
@@ -78,12 +84,43 @@ struct SupplyFigures {
   }
 };
 
+/// What the record shows of a feed's sources, by dates.
+struct FeedTestimony {
+  Spans on_air;
+  /// Some edge had the frames.
+  Spans had;
+  /// The leader had no input, or the running nodes knew of no source that published.
+  Spans unmade;
+  /// No source has told of publishing, even allowing for the last entries of one that was killed.
+  /// That proves nothing where the record of the whole time may be lacking.
+  Spans silent;
+  /// No source has told of it at all.
+  Spans untold;
+  /// The input has been silent, which is owed only if it comes back.
+  Spans not_resumed;
+};
+
+/// What a host's record shows of its processes, by dates.
+struct HostTestimony {
+  /// One had surely ended, and the next had yet to tell of the feed.
+  Spans down;
+  /// From the end of each that was stopped or died playing, to the first entry of the next.
+  std::vector<Span> restarts;
+  /// It ran, and could get no frames.
+  Spans starved;
+  /// The parts of that whose frames it will count once it plays again.
+  Spans uncounted;
+  /// After its last entry.
+  Spans still_untold;
+};
+
 struct HostReport {
   std::string name;
   Account account;
   std::map<std::string, Account> outputs;
-  /// The Accountant leaves this empty.
+  // Accountant::site() leaves these empty.
   SupplyFigures supply;
+  HostTestimony testimony;
 };
 
 struct SiteReport {
@@ -92,6 +129,11 @@ struct SiteReport {
   /// A frame counts as played if any host played it.
   Account account;
   std::vector<HostReport> hosts;
+  // Accountant::site() leaves these empty.
+  FeedTestimony testimony;
+  /// The nodes whose entries may still come, and change the account. An empty name stands for
+  /// the sources.
+  std::vector<std::string> awaited;
 };
 
 /// Turns one feed's records into accounts.
@@ -113,6 +155,9 @@ class Accountant {
                                     const HostRecord& host) const;
   /// Whether the decisions gave a host of this site anything before `date`.
   [[nodiscard]] bool was_owed(const std::string& site, const std::string& name, UtcTime date) const;
+  [[nodiscard]] FeedTestimony testimony() const;
+  [[nodiscard]] HostTestimony testimony(const std::string& site, const std::string& name,
+                                        const HostRecord& host) const;
   [[nodiscard]] const Axis& axis() const { return axis_; }
   [[nodiscard]] const Air& air() const { return air_; }
 
@@ -127,7 +172,7 @@ class Accountant {
   [[nodiscard]] Spans on_air_for(const Hosts& hosts) const;
   [[nodiscard]] Debt debt_of(const HostRecord& host, const Playback& playback,
                              const Entitlement& entitlement, const Spans& on_air) const;
-  [[nodiscard]] Spans may_have_played(const HostRecord& host, const Playback& playback) const;
+  [[nodiscard]] Spans may_have_played(const HostRecord& host, const Spans& recorded) const;
   void add_outputs(HostReport& report, const HostRecord& host, const Playback& playback,
                    const Entitlement& entitlement, const Debt& debt, const Span& dates) const;
   [[nodiscard]] Account settle(Playback playback, const Spans& slate, const Debt& debt,

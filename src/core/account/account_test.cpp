@@ -456,10 +456,10 @@ TEST(Account, ASilenceThatOutlastsWhatWasReadIsUnknown) {
 TEST(Account, ThePartOfAMatchWhoseEntriesMayStillComeIsUnknown) {
   FeedRecord feed;
   feed.add_from_source(entry_of(kOnAirEntry, 0s, 40s));
-  feed.match = feed.owed_throughout = {kStart, kStart + 30s};
+  feed.owed_throughout = {kStart, kStart + 30s};
   const HostRecord silent;
   const Account account = Accountant(feed, {}, {kStart + 18s, kStart + 62s})
-                              .site("oslo", {{"b", &silent}}, feed.match)
+                              .site("oslo", {{"b", &silent}}, feed.owed_throughout)
                               .account;
   EXPECT_EQ(account.unrecorded, 18s);
   EXPECT_EQ(account.unknown, 12s);

@@ -142,7 +142,7 @@ Air::Air(const FeedRecord& feed, const Axis& axis, const Span& unsettled_dates)
     owed = owed | restarts_in(between_runs(played), feed, axis);
   }
   owed = owed.closed(kSliver) - unsettled;
-  may_be_owed = unsettled & axis.when(feed.match);
+  may_be_owed = unsettled & axis.when(feed.owed_throughout);
   // Only the days that follow can show that the feed never came back from a silence.
   if (feed.is_cut_short)
     may_be_owed = may_be_owed | silences | pauses | after_last_word(feed, axis, led.hull().to);

@@ -31,6 +31,9 @@ inline constexpr std::string_view kWrittenLate = "written late";
 /// Its subject if the frames were ready on time but went to no output, since it was not their
 /// feed's turn on the site's channel. The channel reports them as an output of this name would.
 inline constexpr std::string_view kStandingBy = "standing by";
+/// The message of any other entry of a host's play, if the feed had a decoder of its own there, and
+/// not only a turn on the channel.
+inline constexpr std::string_view kByName = "by name";
 /// The edge lacked the feed from `from` until `to`, but had no output for it: its channel gave out
 /// another.
 inline constexpr std::string_view kUnneededEntry = "unneeded";
@@ -62,6 +65,10 @@ inline constexpr std::string_view kOffAirEntry = "off_air";
 /// No source led from `from` until `to`, and the feed was off air but for what was due. Frame
 /// numbers that pass over this time stand for no frames.
 inline constexpr std::string_view kRestedEntry = "rested";
+/// No source published from `from`, when the running nodes last heard one, until this one began to.
+inline constexpr std::string_view kUnledEntry = "unled";
+/// The subject of such an entry if this source led, and was frozen. Another may have taken over.
+inline constexpr std::string_view kWasFrozen = "frozen";
 /// The plan had a match from `from` until `to`, which began while no source led.
 inline constexpr std::string_view kDueEntry = "due";
 /// The subject of such an entry, for any time on air that the last word of a leader does not
@@ -221,7 +228,7 @@ struct Entry {
   /// It is only for the report's figures, and no news.
   [[nodiscard]] bool is_bookkeeping() const {
     return kind == kReceivedEntry || kind == kDateStepEntry || kind == kHoleEntry ||
-           tells_of_need() || tells_of_outputs();
+           kind == kUnledEntry || tells_of_need() || tells_of_outputs();
   }
   [[nodiscard]] bool tells_of_need() const {
     return kind == kUnneededEntry || kind == kMaybeUnneededEntry;

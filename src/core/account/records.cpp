@@ -75,6 +75,7 @@ void FeedRecord::add_from_source(const Entry& entry) {
   if (entry.kind == kOffAirEntry) add_piece(off_air, spell);
   if (entry.kind == kOffAirEntry && entry.is_from_log) off_air_by_log.push_back(spell);
   if (entry.kind == kRestedEntry) add_piece(rested, spell);
+  if (entry.kind == kUnledEntry) (entry.subject == kWasFrozen ? frozen : unled).push_back(spell);
   if (entry.kind == kDueEntry) due.push_back(spell);
   if (entry.kind == kDueEntry && entry.subject == kAfterAll) due_after_all.push_back(spell);
   if (entry.kind == kUndecidedEntry) undecided.push_back(spell);
@@ -112,7 +113,10 @@ void HostRecord::add(const NodeEntry& named, Duration longest_run) {
   if (entry.kind == kMaybeUnneededEntry) add_piece(maybe_unneeded, spell_of(entry));
   if (entry.kind == kHoleEntry) holes.push_back({{entry.from, entry.from + 1ms}, entry.dating});
   if (!entry.tells_of_play()) return;
-  if (entry.output.empty()) add_roughly(sites[named.site], entry);
+  if (entry.output.empty()) {
+    add_roughly(sites[named.site], entry);
+    add_roughly(entry.message == kByName ? by_name : not_by_name, entry);
+  }
   // As those of another boot, late frames are laid over the gaps that they are part of.
   const std::uint32_t id = entry.subject == kWrittenLate ? ~named.boot : named.boot;
   BootRecord& boot = (entry.output.empty() ? boots : outputs[entry.output])[id];

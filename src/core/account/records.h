@@ -16,8 +16,13 @@ inline constexpr std::string_view kWithProcess = "with the process";
 inline constexpr std::string_view kNoOutputTookIt = "no output took it";
 /// The usual cause of an output's gap.
 inline constexpr std::string_view kOutputFailed = "the output was blocked or broken";
+/// Its cause if its receivers still held the frames when either end hung up. Up to 0.5.0 those had
+/// the usual one.
+inline constexpr std::string_view kTakenBack = "a hang-up took it back";
 /// Its cause if the last receiver hung up on a working stream, and nobody has called since.
 inline constexpr std::string_view kReceiverLeft = "its receiver had hung up";
+/// Its cause if it had no receiver, though its taker had just called.
+inline constexpr std::string_view kReceiverCalled = "it had no receiver, after a call";
 /// The cause of a gap whose frames may have reached the decoder, or may not have been wanted.
 inline constexpr std::string_view kFateUnknown = "their fate is unknown";
 /// The subject of played frames that were only on offer to viewers, none of whom was there.
@@ -65,6 +70,9 @@ struct FeedRecord {
   /// The parts of that which no leader saw.
   Spells off_air_by_log;
   Spells rested;
+  // As kUnledEntry says.
+  Spells unled;
+  Spells frozen;
   Spells due;
   /// The parts of `due` that overrule a source's word that the feed was off air.
   Spells due_after_all;
@@ -84,8 +92,6 @@ struct FeedRecord {
 
   /// Dates that are owed whatever the entries say, as those of a match are.
   Span owed_throughout{};
-  /// All the dates of that match, some of which may be still to come.
-  Span match{};
   /// The record has later days, which were not read.
   bool is_cut_short = false;
 };
@@ -120,6 +126,9 @@ struct HostRecord {
   Boots boots;
   std::map<std::string, Boots> outputs;
   std::vector<Entry> output_changes;
+  // The times of its entries that say kByName, and of the others.
+  Spells by_name;
+  Spells not_by_name;
   Spells unneeded;
   Spells maybe_unneeded;
   /// The first moment after each.

@@ -26,6 +26,17 @@ inline FrameLabel label_of(const Frame& frame) {
           frame.capture_utc, frame.traits.span, frame.traits.keyframe};
 }
 
+/// Why an output did not deliver a frame.
+enum class Miss : std::uint8_t {
+  kByFailure,
+  /// Its receivers still held it when either end hung up.
+  kByHangUp,
+  /// The last receiver had hung up by itself, and nobody had called since.
+  kAfterHangUp,
+  /// It had no receiver, though its taker had just called, as when that was refused.
+  kAfterCall,
+};
+
 struct FrameFate {
   FrameLabel frame;
   /// Otherwise the output was blocked or broken, and dropped it.
@@ -35,8 +46,7 @@ struct FrameFate {
   /// It is neither played nor missed. If it was `taken`, nothing shows a fault: its receiver tells
   /// of no loss, or its channel may have had no use for it. Otherwise it was not confirmed in time.
   bool is_unknown = false;
-  /// It was dropped since the last receiver had hung up by itself, and nobody had called since.
-  bool receiver_had_left = false;
+  Miss miss = Miss::kByFailure;
 };
 
 /// What a sender knows of the way to its SRT or RIST receivers. It cannot know what they gave up.
@@ -85,6 +95,8 @@ struct OutputDeliveries {
   /// For a channel: from when until when it is to give out this feed, as far as it has heard.
   std::vector<std::pair<UtcTime, UtcTime>> turns;
   LateFrame late_frame = LateFrame::kIsKept;
+  /// It has the feed only in its turn on a channel.
+  bool is_of_channel = false;
 };
 
 /// An output that nobody asks stops noting deliveries at this many.

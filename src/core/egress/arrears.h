@@ -43,9 +43,6 @@ class Arrears {
     return kNever;
   }
 
-  /// When the oldest send was made that has yet to be judged.
-  [[nodiscard]] LocalTime oldest() const { return sent_.empty() ? kNever : sent_.front().at; }
-
  private:
   static constexpr Duration kTimeToWake = 1ms;
 

@@ -13,18 +13,19 @@ constexpr Duration kLongestWait = 5s;
 
 }  // namespace
 
-void Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_for,
-                        LocalTime played_at, bool receiver_had_left) {
-  if (sent_.size() == kMaxUnreadDeliveries) return;
+bool Confirmations::add(LocalTime now, const FrameLabel& frame, Duration holds_for,
+                        LocalTime played_at) {
+  if (sent_.size() == kMaxUnreadDeliveries) return false;
   // A receiver that calls later is not sent this one.
   sent_.push_back({frame, now, now + std::clamp(holds_for, kTimeToAnswer, kLongestWait), played_at,
                    heard_at_ ? State::kAwaited : State::kLost,
-                   std::exchange(is_next_given_up_, false), !tells_of_loss_, receiver_had_left});
+                   std::exchange(is_next_given_up_, false), !tells_of_loss_});
   // A pause of the feed, or a stall of this host, is no silence of the receiver's.
   const bool follows_pause = now > std::exchange(last_sent_at_, now) + (kTimeToAnswer / 2);
   if (heard_at_ && (!first_unanswered_ || follows_pause)) first_unanswered_ = sent_.back();
   // A group need not answer.
   if (heard_at_ == kNever) note_answer(now);
+  return true;
 }
 
 // After a silence that has outlasted its buffer, a RIST receiver may not ask even for the packets
@@ -68,6 +69,10 @@ void Confirmations::note_given_up(LocalTime sent_at) {
   (sent != sent_.end() ? sent->is_given_up : is_next_given_up_) = true;
 }
 
+void Confirmations::doubt_due_between(LocalTime from, LocalTime to) {
+  for (Sent& sent : sent_) sent.is_given_up |= from < sent.played_at && sent.played_at <= to;
+}
+
 void Confirmations::stop_listening() {
   if (heard_at_ && *heard_at_ != kNever) note_answer(*heard_at_ + kTimeToAnswer);
 }
@@ -87,8 +92,7 @@ void Confirmations::settle(LocalTime now, bool has_ended, std::vector<FrameFate>
     const bool is_taken = !is_lost && is_answered && !sent.is_given_up;
     fates.push_back({.frame = sent.frame,
                      .taken = is_taken,
-                     .is_unknown = !is_lost && (!is_taken || sent.is_unwitnessed),
-                     .receiver_had_left = sent.receiver_had_left});
+                     .is_unknown = !is_lost && (!is_taken || sent.is_unwitnessed)});
   }
 }
 

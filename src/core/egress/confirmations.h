@@ -20,11 +20,12 @@ class Confirmations {
   /// `heard_at` is when a receiver last answered. Without it, none is there.
   void note_receiver(LocalTime now, std::optional<LocalTime> heard_at);
   /// The frame has left, and is of use to a receiver for `holds_for`. Until `played_at`, hanging up
-  /// would take it back. The last is as in FrameFate.
-  void add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at,
-           bool receiver_had_left = false);
+  /// would take it back. Returns false if there is no room to follow it.
+  bool add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at);
   /// Whatever its receivers answer, they may lack some of the frame that was leaving at `sent_at`.
   void note_given_up(LocalTime sent_at);
+  /// The receiver may have gone before it played the frames that were due in this time.
+  void doubt_due_between(LocalTime from, LocalTime to);
   /// Whether some receiver would tell of a loss in the frames that leave from now on.
   void set_tells_of_loss(bool tells) { tells_of_loss_ = tells; }
   /// No answer is read from here on, so the last frames count as answered if a receiver still was.
@@ -34,6 +35,8 @@ class Confirmations {
   void settle(LocalTime now, bool has_ended, std::vector<FrameFate>& fates);
   /// The newest frame that a receiver has answered for, though it may have yet to play it.
   [[nodiscard]] std::optional<FrameNumber> newest_answered() const { return newest_answered_; }
+  /// Whether some frame's fate has yet to be told.
+  [[nodiscard]] bool holds_any() const { return !sent_.empty(); }
 
  private:
   enum class State : std::uint8_t { kAwaited, kAnswered, kInDoubt, kLost };
@@ -45,7 +48,6 @@ class Confirmations {
     State state = State::kAwaited;
     bool is_given_up = false;
     bool is_unwitnessed = false;
-    bool receiver_had_left = false;
   };
 
   void note_answer(LocalTime heard_at);

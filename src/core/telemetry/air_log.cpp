@@ -18,13 +18,18 @@ bool leads(const NodeStatus& status) {
 
 // The running nodes know best when the last leader fell silent. This source's disk may be older.
 void AirLog::note_lead(const NodeStatus& status) {
-  if (!status.leads) led_until_ = status.led_until;
+  if (!status.leads) {
+    led_until_ = status.led_until;
+    was_hot_ = status.why_cold && status.why_cold->empty();
+    unled_since_.reset();
+  }
   if (!status.leads || !status.date) return;
   const auto until = std::exchange(led_until_, {});
   const bool is_first_lead = !std::exchange(has_led_, true);
   if (until && until->second == status.timeline) {
-    note_absence(Absence::Kind::kUnled,
-                 UtcTime{until->first.time_since_epoch() + status.date_offset}, status);
+    const UtcTime last_word{until->first.time_since_epoch() + status.date_offset};
+    note_absence(Absence::Kind::kUnled, last_word, status);
+    if (!was_hot_) unled_since_ = last_word;
   } else if (is_first_lead) {
     note_absence(Absence::Kind::kNewTimeline, status.recalled_until.value_or(UtcTime{}), status);
   }
@@ -33,6 +38,15 @@ void AirLog::note_lead(const NodeStatus& status) {
 void AirLog::note_absence(Absence::Kind kind, UtcTime from, const NodeStatus& status) {
   if (status.date > from + kLongestPause)
     absence_ = {kind, {from, *status.date}, dating_of(status)};
+}
+
+void AirLog::tell_unled(Span dates, const Dating& dating, std::string_view subject) {
+  if (dates.to <= dates.from) return;
+  finished_.push_back({.kind = std::string(kUnledEntry),
+                       .from = std::max(dates.from, dates.to - kLongestEntry),
+                       .to = dates.to,
+                       .subject = std::string(subject),
+                       .dating = dating});
 }
 
 void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
@@ -54,11 +68,14 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
     const UtcTime frozen_at = open_->to;
     begin_next(is_break ? silence : open_->kind, frames_at_ = date);
     note_absence(Absence::Kind::kFrozen, frozen_at, status);
+    tell_unled({frozen_at, date}, dating, kWasFrozen);
     has_frames = has_frames && !is_break;
   }
   if (!open_ && leads(status) && (has_frames || roll.is_off_air))
     open_ = {.kind = std::string(kOffAirEntry), .from = date, .to = date, .dating = dating};
   if (!open_) return;
+  if (const std::optional<UtcTime> since = std::exchange(unled_since_, {}))
+    tell_unled({*since - roll.encoder_delay, date}, dating);
   const std::string_view subject = is_slate_up(status.input->legs) ? kSlate : "";
   if (has_frames && (open_->may_be_apart != status.may_be_apart || open_->subject != subject)) {
     begin_next(open_->kind, open_->to);

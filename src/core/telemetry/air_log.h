@@ -25,6 +25,7 @@ class AirLog {
  private:
   void note_lead(const NodeStatus& status);
   void note_absence(Absence::Kind kind, UtcTime from, const NodeStatus& status);
+  void tell_unled(Span dates, const Dating& dating, std::string_view subject = {});
   void grow(UtcTime date, std::uint64_t frames, bool was_frozen, std::string_view silence);
   void begin_next(std::string_view kind, UtcTime from);
   void extend(std::string_view kind, UtcTime to);
@@ -34,6 +35,10 @@ class AirLog {
   std::optional<std::pair<LocalTime, std::uint64_t>> last_tick_;
   /// As this source last knew it before it came to lead.
   decltype(NodeStatus::led_until) led_until_;
+  /// As it followed, it signed whatever the leader's stream lacked.
+  bool was_hot_ = false;
+  /// It leads, and has yet to tell that nobody has published since this date.
+  std::optional<UtcTime> unled_since_;
   std::optional<Absence> absence_;
   bool has_led_ = false;
   /// The last entry that was finished lets the feed be owed after it.

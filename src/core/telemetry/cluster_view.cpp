@@ -361,7 +361,8 @@ void ClusterView::keep_last_words(Known& known) {
   std::optional<Entry> growing = std::exchange(known.growing, {});
   if (!growing || !here_.leads() || growing->to == growing->from) return;
   const NodeSummary& node = *known.summary;
-  if (growing->kind == kPlayedEntry) growing->untold = known.overdue_after();
+  if (growing->kind == kPlayedEntry)
+    growing->untold = std::min(growing->untold + known.overdue_after(), 2 * kEntryPeriod);
   const auto boot = stable_hash(text_of(encode(known.boot.id, growing->to)));
   findings_.last_words.push_back({.node = node.name,
                                   .site = node.site(),

@@ -59,6 +59,12 @@ void drop_before(HostRecord& host, UtcTime until, bool too_many) {
   });
   const auto is_past = [until](const Spell& spell) { return spell.span.to < until; };
   for (auto& [site, spells] : host.sites) std::erase_if(spells, is_past);
+  // The last of these says whether the feed is still wanted by name.
+  for (Spells* spells : {&host.by_name, &host.not_by_name}) {
+    if (spells->empty()) continue;
+    const Spell last = std::ranges::max(*spells, {}, [](const Spell& one) { return one.span.to; });
+    if (std::erase_if(*spells, is_past) > 0 && spells->empty()) spells->push_back(last);
+  }
   std::erase_if(host.unneeded, is_past);
   std::erase_if(host.maybe_unneeded, is_past);
 }

@@ -57,6 +57,11 @@ Entry gap_of(const Event& event) {
 
 bool is_surely_taken(const FrameFate& fate) { return fate.taken && !fate.is_unknown; }
 
+std::string_view cause_of(Miss miss) {
+  constexpr std::array kCauses{kOutputFailed, kTakenBack, kReceiverLeft, kReceiverCalled};
+  return kCauses.at(static_cast<size_t>(miss));
+}
+
 std::string_view cause_if_untaken(bool is_unknown, std::string_view late_by) {
   if (is_unknown) return kFateUnknown;
   return late_by.empty() ? kNoOutputTookIt : late_by;
@@ -194,6 +199,10 @@ void OwnEntries::note_need(LocalTime now, std::span<const OutputDeliveries> outp
                     (one.is_unwatched && now >= watched_at_ + kWatchedFor);
            });
   };
+  const auto is_own_decoder = [](const OutputDeliveries& one) {
+    return one.late_frame != LateFrame::kIsKept && !one.is_of_channel && !one.is_unwatched;
+  };
+  if (std::ranges::any_of(outputs, is_own_decoder)) by_name_until_ = due_;
   unneeded_.tick(due_, only_output(&OutputDeliveries::has_other_feed));
   maybe_unneeded_.tick(due_, only_output(is_out_of_turn));
 }
@@ -201,17 +210,32 @@ void OwnEntries::note_need(LocalTime now, std::span<const OutputDeliveries> outp
 std::vector<Entry> OwnEntries::take() {
   unneeded_.excuse(finished_);
   maybe_unneeded_.excuse(finished_);
-  for (Entry& entry : finished_) name_timeline(entry);
+  for (Entry& entry : finished_) {
+    complete(entry);
+    if (entry.kind == kPlayedEntry && entry.untold > 0s)
+      entry.untold = std::min(entry.untold + held_by_receivers(), 2 * kEntryPeriod);
+  }
   return std::exchange(finished_, {});
 }
 
 std::optional<Entry> OwnEntries::growing() const {
   std::optional<Entry> entry = air_.growing() ? air_.growing() : edge_.growing();
-  if (entry) name_timeline(*entry);
+  if (entry) complete(*entry);
+  if (entry && entry->kind == kPlayedEntry) entry->untold = held_by_receivers();
   return entry;
 }
 
-void OwnEntries::name_timeline(Entry& entry) const {
+// A receiver may still play those frames if this host is killed.
+Duration OwnEntries::held_by_receivers() const {
+  const auto* oldest = waiting_.empty() ? nullptr : std::get_if<Waiting>(&waiting_.front());
+  if (oldest == nullptr || oldest->frame.number > handed_over_) return 0s;
+  return std::min(now_ - oldest->since, kEntryPeriod);
+}
+
+void OwnEntries::complete(Entry& entry) const {
+  if (entry.tells_of_play() && entry.output.empty() && entry.subject != kStandingBy &&
+      entry.from < by_name_until_)
+    entry.message = kByName;
   if (entry.epoch == 0) return;
   const auto known = timelines_.find(entry.epoch);
   entry.dating.timeline = known != timelines_.end() ? known->second : dating_.timeline;
@@ -287,10 +311,9 @@ void OwnEntries::note_waiting(const NodeStatus& status) {
 }
 
 void OwnEntries::log_fate(RunLog& output, const FrameFate& fate) {
-  const auto& [frame, taken, is_late, is_unknown, receiver_had_left] = fate;
+  const auto& [frame, taken, is_late, is_unknown, miss] = fate;
   if (is_unknown) return output.add_gap(now_, gap_of(frame, kFateUnknown));
-  if (!taken && !is_late)
-    return output.add_gap(now_, gap_of(frame, receiver_had_left ? kReceiverLeft : kOutputFailed));
+  if (!taken && !is_late) return output.add_gap(now_, gap_of(frame, cause_of(miss)));
   output.add_played(now_, frame, clock_error_, is_late ? kWrittenLate : "");
   if (!is_late || !late_frames_.emplace(frame.epoch, frame.number).second) return;
   written_late_.add_played(now_, frame, clock_error_, kWrittenLate);
@@ -302,7 +325,7 @@ void OwnEntries::take_deliveries(std::span<const OutputDeliveries> outputs) {
   decoders_play_by_stamps_ = all_play_by_stamps(outputs);
   if (std::ranges::none_of(outputs, &OutputDeliveries::is_unwatched)) watched_at_ = now_;
   for (const auto& [name, deliveries, is_unwatched, is_closing, handed_over, site, way,
-                    has_other_feed, turns, late_frame] : outputs) {
+                    has_other_feed, turns, late_frame, is_of_channel] : outputs) {
     handed_over_ = std::max(handed_over_, handed_over);
     // Frames that are only on offer must not hide that the site's decoder gets none.
     const bool is_seen = !is_unwatched || now_ < watched_at_ + kWatchedFor;

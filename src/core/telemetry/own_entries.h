@@ -115,7 +115,9 @@ class OwnEntries {
   void await_receiver();
   void finish_runs();
   [[nodiscard]] bool is_playing() const { return gaps_.has_played() && !gaps_.is_stalled(); }
-  void name_timeline(Entry& entry) const;
+  [[nodiscard]] Duration held_by_receivers() const;
+  /// Adds what an entry gets only as it is passed on.
+  void complete(Entry& entry) const;
 
   std::vector<Entry> finished_;
   LocalTime now_{};
@@ -157,6 +159,8 @@ class OwnEntries {
   /// Those of them that are given frames.
   size_t open_outputs_ = 0;
   LocalTime watched_at_ = kLongAgo;
+  /// The capture time that was due when the feed last had a decoder of its own.
+  UtcTime by_name_until_{};
   AirLog air_{finished_};
   InputLog input_;
   UnneededLog unneeded_;

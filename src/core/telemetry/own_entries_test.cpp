@@ -333,12 +333,14 @@ TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) 
   report_gap(1100, "not received in time");
   pass(10s);
   const UtcTime in_break = kKickOff + 28s;
-  const Runs gaps{losses({kAllTime.from, in_break}).at(0), losses({in_break, kAllTime.to}).at(0)};
+  const Runs later = losses({in_break, kAllTime.to});
+  const Runs gaps{losses({kAllTime.from, in_break}).at(0), later.at(0), later.at(1)};
   EXPECT_NEAR(to_seconds(gaps[0].span.from - kKickOff), 13.2, 0.2);
   EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 10);
   EXPECT_NEAR(to_seconds(gaps[1].span.from - kKickOff), 33.2, 0.2);
   EXPECT_EQ(gaps[1].first, gaps[0].last + 1);
-  EXPECT_EQ(gaps[0].frames + gaps[1].frames, 1100U);
+  EXPECT_EQ(gaps[2].first, gaps[1].last + 1);
+  EXPECT_EQ(gaps[0].frames + gaps[1].frames + gaps[2].frames, 1100U);
 }
 
 TEST_F(OwnEntriesTest, AnOutageIsCountedAtTheRateOfItsOwnTime) {
@@ -1113,6 +1115,20 @@ TEST_F(OwnEntriesTest, ASourceSaysWhenItsSlateWasUpSoThatAGapThenIsNoPartOfTheMa
   const Account account = Accountant(feed_).site("lima", {{"lima", &host}}, kAllTime).account;
   EXPECT_EQ(account.missed, 5s);
   EXPECT_NEAR(to_seconds(account.missed_slate), to_seconds(2s + kLatency), 0.21);
+}
+
+TEST_F(OwnEntriesTest, ThePauseBeforeASlateIsMissedTimeOfTheMatch) {
+  feed_.add_from_source({std::string(kOnAirEntry), kKickOff, kKickOff + 2s});
+  feed_.add_from_source(
+      {std::string(kOnAirEntry), kKickOff + 2s, kKickOff + 5s, {}, std::string(kSlate)});
+  play(100);
+  stall("no input at the source");
+  pass(1s);
+  marks_ = encode_body(Marks{.is_slate = true});
+  play(100);
+  const Account account = report().account;
+  EXPECT_EQ(account.missed, 1s);
+  EXPECT_EQ(account.missed_slate, 0s);
 }
 
 TEST_F(OwnEntriesTest, ASourceIsOnAirOnlyWhileFramesCome) {

@@ -61,11 +61,12 @@ class RistWriter : public OutputWriter, RistLink::Owner {
     return !link_.is_caller() || !link_.peers().empty();
   }
 
-  [[nodiscard]] std::optional<LocalTime> heard_at() const override {
+  /// Its receivers share one flow, and play what they hold whatever becomes of it.
+  std::vector<Connection> take_connections() override {
     std::optional<LocalTime> heard = is_group() ? std::optional(kNever) : std::nullopt;
     for (const auto& [address, peer] : link_.peers())
       heard = std::max(heard, std::optional(peer.hearing.proved_at()));
-    return heard;
+    return heard ? std::vector{Connection{.heard_at = *heard}} : std::vector<Connection>{};
   }
 
   LastMile take_last_mile() override {

@@ -95,8 +95,9 @@ class SrtPort {
     if (!called) return;
     const std::lock_guard lock(ports_mutex);
     for (const auto& [stream, listener] : listeners_) {
-      if (stream == called || (!stream->site.empty() && stream->site == called->site))
-        listener->was_left_ = false;
+      if (stream != called && (stream->site.empty() || stream->site != called->site)) continue;
+      listener->was_left_ = false;
+      listener->was_called_ = true;
     }
   }
 

@@ -36,6 +36,9 @@ class SrtListener {
   /// Whether that is so, and since then the port has worked and its taker has not called, even in
   /// vain. A statement blames the taker by this. It takes no lock.
   [[nodiscard]] bool was_left() const { return was_left_; }
+  /// Whether its taker has called since the last time, even in vain. The taker may have hung up at
+  /// another hub, so the record tells of it. It takes no lock.
+  bool take_call() { return was_called_.exchange(false); }
   /// Starts the port's thread if the host refused that before.
   void review();
   /// It takes no more callers, and the port closes with its last listener.
@@ -50,6 +53,7 @@ class SrtListener {
   Worker& worker_;
   std::shared_ptr<SrtPort> port_;
   std::atomic<bool> was_left_ = false;
+  std::atomic<bool> was_called_ = false;
   // These need the port's lock.
   std::deque<SrtSocket> callers_;
   bool is_resting_ = true;

@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <list>
-#include <map>
 #include <vector>
 
 #include "core/egress/arrears.h"
@@ -45,7 +44,6 @@ class SrtWriter : public OutputWriter {
     const LocalTime now = local_now();
     drop_if([&](Receiver& one) { return !send_to(now, one, bytes); });
     require_connection();
-    if (const size_t count = witnesses(); count > 0) hopes_[now] += count;
     return bytes.size();
   }
 
@@ -54,13 +52,10 @@ class SrtWriter : public OutputWriter {
     require_connection();
     if (listener_ != nullptr) follow_listener();
     stamp_holds_for_ = kForever;
-    LocalTime oldest_open = kNever;
     for (Receiver& receiver : receivers_) {
       receiver.socket.tend(local_now());
       review(receiver);
-      oldest_open = std::min(oldest_open, receiver.arrears.oldest());
     }
-    hopes_.erase(hopes_.begin(), hopes_.lower_bound(oldest_open));
     if (std::exchange(has_changed_, false) && !receivers_.empty())
       worker_.report_working(describe());
   }
@@ -72,26 +67,21 @@ class SrtWriter : public OutputWriter {
     return next;
   }
 
-  [[nodiscard]] std::optional<LocalTime> heard_at() const override {
-    return receivers_.empty() ? std::nullopt : std::optional(confirmed_at_);
+  std::vector<Connection> take_connections() override {
+    std::vector<Connection> all;
+    for (Receiver& one : receivers_) {
+      all.push_back({one.socket.id(), one.confirmed_at, played_out_at(one), !one.never_asks,
+                     std::exchange(one.given_up, {})});
+    }
+    return all;
   }
 
   LastMile take_last_mile() override { return std::exchange(last_mile_, {}); }
 
-  std::vector<LocalTime> take_given_up() override { return std::exchange(given_up_, {}); }
-
-  [[nodiscard]] bool hears_of_loss() const override {
-    return receivers_.empty() || witnesses() > 0;
-  }
-
-  /// Most receivers throw away what is not yet due when their sender hangs up.
   [[nodiscard]] LocalTime played_out_at() const override {
-    Duration latency{};
-    for (const Receiver& receiver : receivers_)
-      latency =
-          std::max(latency, receiver.latency + receiver.round_trip.value_or(0s) + kTimeToRead);
-    const Duration since_last = (srt_time_now() - source_time_) * 1us;
-    return since_last < latency ? local_now() + latency - since_last : kLongAgo;
+    LocalTime last = kLongAgo;
+    for (const Receiver& receiver : receivers_) last = std::max(last, played_out_at(receiver));
+    return last;
   }
 
   [[nodiscard]] Duration stamp_holds_for() const override { return stamp_holds_for_; }
@@ -122,7 +112,17 @@ class SrtWriter : public OutputWriter {
     // Packets, since it was last judged.
     std::int64_t first = 0;
     std::int64_t again = 0;
+    LocalTime confirmed_at = kLongAgo;
+    /// When each piece was sent that it has given up, until the output has been told.
+    std::vector<LocalTime> given_up;
   };
+
+  /// Most receivers throw away what is not yet due when their sender hangs up.
+  [[nodiscard]] LocalTime played_out_at(const Receiver& receiver) const {
+    const Duration held = receiver.latency + receiver.round_trip.value_or(0s) + kTimeToRead;
+    const Duration since_last = (srt_time_now() - source_time_) * 1us;
+    return since_last < held ? local_now() + held - since_last : kLongAgo;
+  }
 
   void add(SrtSocket socket) {
     // Live mode promises its receivers one packet for each message.
@@ -141,17 +141,14 @@ class SrtWriter : public OutputWriter {
   }
 
   void drop_if(const auto& is_gone) {
+    const LocalTime lately = local_now() - kJustAnswered;
+    const bool were_all_heard = std::ranges::all_of(
+        receivers_, [lately](const Receiver& one) { return one.confirmed_at > lately; });
     if (receivers_.remove_if(is_gone) == 0) return;
     has_changed_ = true;
-    const LocalTime lately = local_now() - kJustAnswered;
     const bool is_our_doing = hung_up_at_ > lately || hang_up_at_ != kNever;
-    if (listener_ != nullptr && receivers_.empty() && confirmed_at_ > lately && !is_our_doing)
+    if (listener_ != nullptr && receivers_.empty() && were_all_heard && !is_our_doing)
       listener_->note_left();
-  }
-
-  /// How many receivers would ask for what they lack.
-  [[nodiscard]] size_t witnesses() const {
-    return std::ranges::count(receivers_, false, &Receiver::never_asks);
   }
 
   void follow_listener() {
@@ -174,7 +171,7 @@ class SrtWriter : public OutputWriter {
   void review(Receiver& receiver) {
     SRT_TRACEBSTATS since_last{};
     if (srt_bstats(receiver.socket.id(), &since_last, 1) != 0) return;
-    if (since_last.pktRecvACK > 0) confirmed_at_ = local_now();
+    if (since_last.pktRecvACK > 0) receiver.confirmed_at = local_now();
     // Until its first answer, libsrt gives a guess for the round trip.
     last_mile_.add(
         {since_last.pktRecvACKTotal > 0 ? std::optional(from_ms(since_last.msRTT)) : std::nullopt,
@@ -222,7 +219,7 @@ class SrtWriter : public OutputWriter {
     const size_t open = receiver.socket.unconfirmed_packets();
     for (const LocalTime sent_at :
          receiver.arrears.review(local_now(), open, since_last.pktRecvNAK > 0)) {
-      if (!receiver.never_asks && --hopes_[sent_at] == 0) given_up_.push_back(sent_at);
+      if (!receiver.never_asks) receiver.given_up.push_back(sent_at);
     }
   }
 
@@ -275,13 +272,9 @@ class SrtWriter : public OutputWriter {
   std::list<Receiver> receivers_;
   /// Since the worker was last told who they are.
   bool has_changed_ = false;
-  /// By when it was sent: how many of the witnesses may yet get each piece, or have it.
-  std::map<LocalTime, size_t> hopes_;
-  std::vector<LocalTime> given_up_;
   /// On libsrt's clock. A receiver releases a packet its latency after this.
   std::int64_t source_time_ = 0;
   Duration stamp_holds_for_ = kForever;
-  LocalTime confirmed_at_ = kLongAgo;
   LastMile last_mile_;
 };
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <stdexcept>
 
-#include "core/base/delivery.h"
+#include "core/egress/connections.h"
 #include "core/input/rtp.h"
 #include "os/io/stream_url.h"
 #include "os/io/worker.h"
@@ -56,13 +56,8 @@ class OutputWriter {
   [[nodiscard]] virtual int incoming() const { return -1; }
   /// Otherwise it is still calling, and nobody knows whether its frames arrive.
   [[nodiscard]] virtual bool is_heard() const { return true; }
-  /// For a writer with a connection: when a receiver last answered, or nothing if there is none.
-  /// kNever if it sends to a group, which need not answer.
-  [[nodiscard]] virtual std::optional<LocalTime> heard_at() const { return kNever; }
-  /// When each piece was sent that all its receivers have given up since the last call.
-  virtual std::vector<LocalTime> take_given_up() { return {}; }
-  /// False if no receiver asks for what it lacks, so that its answers prove nothing.
-  [[nodiscard]] virtual bool hears_of_loss() const { return true; }
+  /// For a writer that has connections: those that are open.
+  virtual std::vector<Connection> take_connections() { return {}; }
   /// With the packets since the last call.
   virtual LastMile take_last_mile() { return {}; }
   /// The errno with which the kernel refused some of the bytes that send() took since the last
