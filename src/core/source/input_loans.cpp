@@ -41,6 +41,16 @@ PacketLog::Serial end_of_sender(const PacketLog& input, PacketLog::Serial next) 
   return next;
 }
 
+/// That of the datagram with the first packet of a picture from `next` on.
+PacketLog::Serial end_of_sample(const PacketLog& input, PacketLog::Serial next) {
+  bool has_picture = false;
+  for (next = std::max(next, input.begin()); next < input.end(); ++next) {
+    has_picture |= input[next].is_anchored;
+    if (has_picture && input[next].ends_datagram) return next + 1;
+  }
+  return next;
+}
+
 /// From the earliest of some times to the latest.
 class Spread {
  public:
@@ -70,8 +80,8 @@ void InputLoans::handle_message(LocalTime now, NodeId from, ByteView message) {
 }
 
 void InputLoans::handle_request(LocalTime now, NodeId from, const Request& request) {
-  const auto answer = [&] {
-    Packets packets{.arrived = request.sent};
+  const auto answer = [&](std::optional<LocalTime> has_more_since = {}) {
+    Packets packets{.arrived = request.sent, .has_more_since = has_more_since};
     for (const Fingerprint trail : request.to_time | std::views::take(kMostTimed)) {
       if (const std::optional<PacketLog::Timing> own = splicer_.own().time_proof(trail))
         packets.arrivals.push_back({trail, own->arrived});
@@ -86,22 +96,35 @@ void InputLoans::handle_request(LocalTime now, NodeId from, const Request& reque
     answer();
     return;
   }
+  const PacketLog& own = splicer_.own();
+  std::optional<Serial> place;
+  for (const Fingerprint landmark : request.landmarks)
+    place = std::max(place, own.find_trail(landmark));
   if (const auto known = lending_.find(from);
       known == lending_.end() || known->second.id != request.loan) {
-    std::optional<Serial> place;
-    for (const Fingerprint landmark : request.landmarks) {
-      place = std::max(place, splicer_.own().find_trail(landmark));
-    }
     if (!place) return;
     lending_[from] = {.id = *request.loan, .start = *place, .next = *place};
   }
   Lending& loan = lending_[from];
   loan.asked_at = now;
   loan.has_lost_input = request.has_lost_input;
+  loan.sampled_from.reset();
+  if (request.wants_only_sample) loan.sampled_from = place.value_or(loan.start) + 1;
   for (const Range& range : request.missing | std::views::take(kMaxMissingRanges)) {
     lend(now, from, loan, {range.first, std::min(range.end, loan.next)});
   }
-  answer();
+  if (!loan.sampled_from) return answer();
+  lend_on(now, from, loan);
+  const Serial next = std::max(loan.next, own.begin());
+  answer(next < own.end() ? std::optional(own[next].arrived) : std::nullopt);
+}
+
+void InputLoans::lend_on(LocalTime now, NodeId to, Lending& loan) {
+  const PacketLog& own = splicer_.own();
+  const Serial most = loan.sampled_from ? end_of_sample(own, *loan.sampled_from) : own.end();
+  const Serial end = std::max(loan.next, std::min(most, end_of_sender(own, loan.next)));
+  lend(now, to, loan, {loan.next, end});
+  loan.next = end;
 }
 
 void InputLoans::lend(LocalTime now, NodeId to, const Lending& loan, Range range) {
@@ -137,6 +160,9 @@ void InputLoans::handle_packets(LocalTime now, NodeId from, Packets packets) {
 
   Borrowing& loan = *lender_->borrowing;
   loan.is_timed |= measure_lag(packets.arrivals);
+  if (packets.has_more_since && is_reading(*packets.has_more_since) &&
+      packets.arrived >= loan.began)
+    loan.lender_has_more_since = packets.has_more_since;
   if (loan.id == packets.loan) {
     // A loan that lapsed in a blackout begins again further on.
     if (packets.start > loan.next) {
@@ -204,11 +230,7 @@ bool InputLoans::take_datagram(Borrowing& loan) {
 void InputLoans::advance(LocalTime now, Duration latency, bool leads) {
   if (now >= measured_at_ + kMeasureRoomEvery) measure_room(now, leads);
   std::erase_if(lending_, [&](const auto& entry) { return now > entry.second.asked_at + kLinger; });
-  for (auto& [borrower, loan] : lending_) {
-    const Serial end = end_of_sender(splicer_.own(), loan.next);
-    lend(now, borrower, loan, {loan.next, end});
-    loan.next = end;
-  }
+  for (auto& [borrower, loan] : lending_) lend_on(now, borrower, loan);
   if (lender_ && now > lender_->answered_at + kLenderGoneAfter) lender_.reset();
   const bool had_proof = std::exchange(has_proof_, splicer_.has_proof_of_stream());
   if (now >= next_look_ || (has_proof_ && !had_proof)) look_for_lenders(now);
@@ -240,20 +262,33 @@ void InputLoans::look_for_lenders(LocalTime now) {
   }
 }
 
+bool InputLoans::needs_all(LocalTime now, const Borrowing& loan) const {
+  // A sample costs one more round trip, which the output's wait must have room for.
+  if (!splicer_.has_only_paused() || 2 * (lender_->round_trip + kAskEvery) > splicer_.patience())
+    return true;
+  const std::optional<LocalTime>& more = loan.lender_has_more_since;
+  return more && (splicer_.has_own() || !loan.is_timed || splicer_.is_overdue(now, *more));
+}
+
 void InputLoans::borrow(LocalTime now, bool leads) {
   std::optional<Borrowing>& loan = lender_->borrowing;
-  if (splicer_.can_use_loan(now) && (leads || !has_lost_input())) {
+  const bool waits = splicer_.can_use_loan(now) && (leads || !has_lost_input());
+  const auto wants_all = [&] { return now <= loan->needed_at + kLinger; };
+  if (loan && loan->place != splicer_.place()) loan->lender_has_more_since.reset();
+  if (loan && !wants_all() && (!waits || loan->place != splicer_.place())) loan.reset();
+  if (waits) {
     // The time makes a name that no earlier loan has had, even before a restart.
-    if (!loan) loan = Borrowing{static_cast<LoanId>(now.time_since_epoch() / 1us)};
-    loan->needed_at = now;
+    if (!loan)
+      loan = Borrowing{static_cast<LoanId>(now.time_since_epoch() / 1us), now, splicer_.place()};
+    if (needs_all(now, *loan)) loan->needed_at = now;
   }
-  if (loan && now > loan->needed_at + kLinger) loan.reset();
   if (!loan || now < next_request_) return;
   next_request_ = now + kAskEvery;
 
   Request request{loan->id, splicer_.landmarks(), {}, has_lost_input(), now};
+  request.wants_only_sample = !wants_all();
   // Our input has run again since a loan that lingers was timed, and may have moved.
-  if (!loan->is_timed || loan->needed_at < now) request.to_time = splicer_.own().some_proofs();
+  if (!loan->is_timed || !waits) request.to_time = splicer_.own().some_proofs();
   loan->asked_at.erase(loan->asked_at.begin(), loan->asked_at.lower_bound(loan->next));
   Serial held_until = loan->next;
   for (const auto& [first, packets] : loan->early) {

@@ -6,6 +6,10 @@
 // has the same stream. When its own input breaks, it names the last packets that it has, and the
 // other sends its input from there on for as long as the asking goes on. A source lends only what
 // came from its own encoder.
+//
+// A pause is most often the encoder's, and then both inputs have it and lack nothing. So for a mere
+// pause a source asks only for a sample: the next packet of a picture, which shows whether it has
+// lost any. It asks for all once that has not settled it, and the lender has more.
 
 #include <map>
 
@@ -75,10 +79,11 @@ class InputLoans {
     LocalTime sent{};
     /// Trails of its own input, for the lender to say when it had them.
     std::vector<Fingerprint> to_time;
+    bool wants_only_sample = false;
 
     static auto fields(auto& self) {
       return std::tie(self.loan, self.landmarks, self.missing, self.has_lost_input, self.sent,
-                      self.to_time);
+                      self.to_time, self.wants_only_sample);
     }
   };
 
@@ -107,11 +112,13 @@ class InputLoans {
     std::vector<Arrival> arrivals;
     /// The lender's transport does not show every loss.
     bool may_hide_loss = false;
+    /// In an answer: when the first packet beyond the sample came, by the lender's clock.
+    std::optional<LocalTime> has_more_since;
 
     static auto fields(auto& self) {
       return std::tie(self.loan, self.start, self.first, self.trail, self.arrived,
                       self.lost_bytes_before, self.is_loss_exact, self.ends_datagram, self.bytes,
-                      self.arrivals, self.may_hide_loss);
+                      self.arrivals, self.may_hide_loss, self.has_more_since);
     }
   };
 
@@ -122,11 +129,18 @@ class InputLoans {
     Serial next = 0;
     LocalTime asked_at{};
     bool has_lost_input = false;
+    /// Where the borrower stands, while it wants only a sample.
+    std::optional<Serial> sampled_from;
   };
 
   struct Borrowing {
     LoanId id{};
-    LocalTime needed_at{};
+    LocalTime began{};
+    /// Where the output stood then.
+    Serial place = 0;
+    /// When it last needed more than a sample.
+    LocalTime needed_at = kLongAgo;
+    std::optional<LocalTime> lender_has_more_since;
     Serial next = 0;
     bool is_timed = false;
     /// Those that came out of order, or before the rest of their datagram.
@@ -148,9 +162,12 @@ class InputLoans {
   void handle_packets(LocalTime now, NodeId from, Packets packets);
   /// Tells the splicer how the lender's times compare with ours, unless these cannot show that.
   bool measure_lag(const std::vector<Arrival>& theirs);
+  /// All that is new, or as much of it as a sample takes.
+  void lend_on(LocalTime now, NodeId to, Lending& loan);
   void lend(LocalTime now, NodeId to, const Lending& loan, Range range);
   /// Moves the next of the encoder's datagrams to the splicer, if all of it is here.
   bool take_datagram(Borrowing& loan);
+  [[nodiscard]] bool needs_all(LocalTime now, const Borrowing& loan) const;
   void borrow(LocalTime now, bool leads);
   void look_for_lenders(LocalTime now);
   void measure_room(LocalTime now, bool leads);

@@ -4,7 +4,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "core/base/codec.h"
+#include "core/base/random.h"
 #include "core/link/test_network.h"
 #include "core/ts/test_stream.h"
 
@@ -38,6 +41,8 @@ class SourceHost final : public test::LinkHost, InputSink {
   /// What is due in that span comes at its end.
   LocalTime held_from = kNever;
   LocalTime held_until = kNever;
+  /// So does what is due in each of these.
+  std::vector<std::pair<LocalTime, LocalTime>> pauses;
 
   Bytes output;
   size_t told_lost = 0;
@@ -64,7 +69,9 @@ class SourceHost final : public test::LinkHost, InputSink {
   }
 
   LocalTime advance(LocalTime now) override {
-    const bool is_held = now >= held_from && now < held_until;
+    const auto has_now = [now](const auto& span) { return now >= span.first && now < span.second; };
+    const bool is_held =
+        has_now(std::pair(held_from, held_until)) || std::ranges::any_of(pauses, has_now);
     for (; !is_held && next_ < kDatagrams && starts_at + (next_ * kDatagramTime) <= now; ++next_) {
       if (next_ == 0) splicer.handle_restart(now, {.may_hide_loss = !tells_of_loss});
       if (next_ >= kFirstLossy && next_ < kEndLossy && is_lost(next_)) {
@@ -134,6 +141,57 @@ TEST_P(InputLoansTest, WholeInputsWaitForNothingAndLendNothing) {
   EXPECT_EQ(one.longest_wait, 0ms);
   EXPECT_EQ(one.splicer.mended_at(), kLongAgo);
   EXPECT_LT(bytes, one.input.size() / 20);
+}
+
+/// A test has several of these worlds, each from a seed.
+class PausingEncoder : public InputLoansTest {
+ public:
+  explicit PausingEncoder(int seed) : random_(seed) {
+    other.starts_at += from_seconds(random_.between(0, seed % 2 == 0 ? 0.002 : 0.06));
+    for (Duration at = kFirstLossy * kDatagramTime; at < kEndLossy * kDatagramTime;) {
+      const Duration length = from_seconds(random_.between(0.005, 0.2));
+      for (SourceHost* source : {&one, &other})
+        source->pauses.emplace_back(source->starts_at + at, source->starts_at + at + length);
+      at += length + from_seconds(random_.between(0.01, 0.6));
+    }
+  }
+  void TestBody() override {}
+
+  /// As a share of the feed, with both ways added up.
+  double traffic() {
+    size_t bytes = 0;
+    network.tamper = [&](test::Datagram& datagram) { return (bytes += datagram.bytes.size()) > 0; };
+    expect_both_whole();
+    return static_cast<double>(bytes) / static_cast<double>(one.input.size());
+  }
+
+  /// Sixteen datagrams leave every counter as it was, so only the loan can show their loss.
+  void expect_whole_with_losses_in_pauses() {
+    std::set<size_t> lost;
+    for (const auto& [from, until] : one.pauses) {
+      const size_t first = ((from - one.starts_at) / kDatagramTime) + 1;
+      const size_t count = until - from > 50ms ? 16 : 1;
+      for (size_t datagram = first; datagram < first + count; ++datagram) lost.insert(datagram);
+    }
+    one.is_lost = [lost](size_t datagram) { return lost.contains(datagram); };
+    expect_both_whole();
+  }
+
+ private:
+  Random random_;
+};
+
+TEST_P(InputLoansTest, AnEncodersPausesAreNotLent) {
+  double sum = 0;
+  for (int seed = 1; seed <= 10; ++seed) sum += PausingEncoder(seed).traffic();
+  EXPECT_LT(sum / 10, 0.5);
+}
+
+TEST_P(InputLoansTest, ButWhatIsLostInThemIs) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    PausingEncoder(seed).expect_whole_with_losses_in_pauses();
+  }
 }
 
 TEST_P(InputLoansTest, LossesOfDifferentPacketsCostNothing) {

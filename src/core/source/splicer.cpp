@@ -140,6 +140,15 @@ Duration Splicer::longest_usual_pause() const {
 
 bool Splicer::is_silent(LocalTime now) const { return now > heard_at_ + longest_usual_pause(); }
 
+bool Splicer::has_only_paused() const {
+  return own_place_.lacked == 0 &&
+         (has_own() ? break_before(own_[own_place_.next]).is_only_pause : !break_);
+}
+
+bool Splicer::is_overdue(LocalTime now, LocalTime others_arrival) const {
+  return now > others_arrival + lag_behind_loan_ + kShortestSilence;
+}
+
 void Splicer::advance(LocalTime now) {
   if (!unvouched_.empty() &&
       (is_silent(now) || now >= unvouched_.front().arrived + kLongestUnvouched)) {

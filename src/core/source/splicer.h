@@ -59,6 +59,13 @@ class Splicer final : public InputSink {
   [[nodiscard]] bool can_use_loan(LocalTime now) const {
     return has_own() || (is_silent(now) && now < passed_arrival_ + kLongestSilence);
   }
+  /// Whether nothing but a pause or a silence hints at a loss where the output stands.
+  [[nodiscard]] bool has_only_paused() const;
+  /// Whether our own input would surely have brought by now what the other had at that time.
+  [[nodiscard]] bool is_overdue(LocalTime now, LocalTime others_arrival) const;
+  /// It rises with each packet that is passed on.
+  [[nodiscard]] PacketLog::Serial place() const { return passed_.end(); }
+  [[nodiscard]] Duration patience() const { return patience_.value_or(0ms); }
   /// Whether packets have come that the output has yet to see.
   [[nodiscard]] bool has_own() const { return own_place_.next < own_.end(); }
   /// How far the output has gone on since its own input's last packet.
