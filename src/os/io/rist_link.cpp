@@ -120,6 +120,8 @@ void RistLink::take_packet(const ReceivedDatagram& datagram,
                ? pass_over(datagram, "sends RTCP without the report and name that RIST needs")
                : refuse(datagram.from, rist::Refusal::kNotMainProfile);
   }
+  if (url_.rist.names_to_port && !url_.rist_simple && contents.ports.to != url_.rist.to_port)
+    return pass_over(datagram, fmt::format("sends to the virtual port {}", contents.ports.to));
   if (peer != nullptr) peer->flow = flow;
   owner_.on_packet(datagram, *packet);
 }

@@ -49,6 +49,7 @@ bool read_session_option(rist::Tuning& tuning, const Option& option) {
     tuning.from_port = option.number<std::uint16_t>(1, 65534);
   } else if (key == "virt-dst-port") {
     tuning.to_port = option.number<std::uint16_t>(2, 65534);
+    tuning.names_to_port = true;
     if (tuning.to_port % 2 != 0) fail("virt-dst-port must be even; reports use the next");
   } else if (key == "key-rotation") {
     if (value != "0") tuning.key_rotation = option.number(100, 1 << 30);

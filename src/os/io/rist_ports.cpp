@@ -13,7 +13,8 @@ Address next_port(Address address) {
   return address;
 }
 
-bool send_from(const UdpSocket& socket, const Address& from, const Address& to, ByteView bytes) {
+/// Returns the errno, or 0.
+int send_from(const UdpSocket& socket, const Address& from, const Address& to, ByteView bytes) {
   SocketAddress name(to, socket.family());
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): iovec has no const form.
   iovec buffer{const_cast<std::uint8_t*>(bytes.data()), bytes.size()};
@@ -24,7 +25,7 @@ bool send_from(const UdpSocket& socket, const Address& from, const Address& to, 
                  .msg_iovlen = 1,
                  .msg_control = control.data()};
   if (from != Address{}) add_source(message, {from});
-  return sendmsg(socket.descriptor(), &message, MSG_DONTWAIT) >= 0 || errno != EAGAIN;
+  return sendmsg(socket.descriptor(), &message, MSG_DONTWAIT) >= 0 ? 0 : errno;
 }
 
 }  // namespace
@@ -81,7 +82,12 @@ void RistPorts::read(const std::function<void(const ReceivedDatagram&)>& take) {
 }
 
 bool RistPorts::send_feed(const Address& from, const Address& to, ByteView datagram) const {
-  return send_from(ports_.front().socket, from, to, datagram);
+  const int error = send_from(ports_.front().socket, from, to, datagram);
+  // A single receiver asks again for what has not left, or is seen to fall silent. A group's need
+  // not.
+  if (error != 0 && error != EAGAIN && error != ENOBUFS && is_multicast(to))
+    throw std::system_error(error, std::generic_category(), "cannot send");
+  return error != EAGAIN;
 }
 
 void RistPorts::send_report(const Address& from, const Address& to, ByteView datagram) const {

@@ -192,8 +192,8 @@ TEST(StreamUrl, KeepsEachOfLibristsTuningOptions) {
       "rtt-min=20&rtt-max=300&max-retries=9&min-retries=3&congestion-control=2&timing-mode=1&"
       "session-timeout=60000&keepalive-interval=500&virt-src-port=33&virt-dst-port=2000&"
       "key-rotation=500&weight=5&verbose-level=6&multiplex-mode=-1&fifo_size=16384");
-  EXPECT_EQ(url.rist,
-            (rist::Tuning{9000, 50, 70ms, 20ms, 300ms, 9, 2, 3, true, 60s, 500ms, 33, 2000, 500}));
+  EXPECT_EQ(url.rist, (rist::Tuning{9000, 50, 70ms, 20ms, 300ms, 9, 2, 3, true, 60s, 500ms, 33,
+                                    2000, 500, true}));
   EXPECT_EQ(std::tuple(url.latency, url.least_socket_bytes), std::tuple(1500ms, 16'384 * 1316));
 }
 

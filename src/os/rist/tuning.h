@@ -36,6 +36,8 @@ struct Tuning {
   std::uint16_t to_port = 1968;
   /// `key-rotation`: how many packets one key encrypts.
   std::uint32_t key_rotation = 1U << 30U;
+  /// An input then takes only that port's feed, since one tunnel may carry several.
+  bool names_to_port = false;
 
   bool operator==(const Tuning&) const = default;
 };
