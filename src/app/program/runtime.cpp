@@ -233,18 +233,21 @@ void Runtime::take_turn() {
   const Duration sending = end - jobs_ended_at_;
   sending_time_ = std::max(sending_time_ * 7 / 8, sending);
   port_.note_turn(end, end - start);
+  // An edge's turns are bounded, so only a stall makes one long.
+  const Duration on_core = is_server ? thread_time() - had_core : 0ns;
   if (is_server) {
     // Receiving for longer than its share is a flood's doing, which no shedding of children cures.
     const Duration work =
         sending + std::min(jobs_ended_at_ - start, kReceivingPerSending * sending);
-    const double own = to_seconds(thread_time() - had_core) / to_seconds(end - start + 1ns);
+    const double own = to_seconds(on_core) / to_seconds(end - start + 1ns);
     // The sending thread's time counts in place of this one's, if it is the busier.
     Duration ran = from_seconds(to_seconds(work) * std::min(own, 1.0));
     ran += port_.senders_excess(ran);
     host_.note_busy(end, std::max(work, ran), std::max(work, ran) - ran);
   }
   // The time for which other programs kept this thread from waking is as lost as that of its work.
-  host_.note_turn(end, end - std::min(start, wake_at_));
+  const Duration length = end - std::min(start, wake_at_);
+  host_.note_turn(end, length, length - on_core);
   if (is_server) rest_until_ = start + std::min(kPeriodPerTurn * (end - start), kLongestPeriod);
   // To stop listening costs a wake-up of its own, so it pays only while arrivals come thick.
   const bool is_thick = busy && start < std::exchange(heard_at_, start) + 2 * patience();

@@ -161,7 +161,9 @@ double Child::send(const SendTurn& turn, const Feed& feed, double allowance) {
       is_subscribed() && pace_bps < kLeastToCarry * stripe_share * wire_bps(feed.beacon());
   const Duration pair_time =
       is_starved ? from_seconds(8 * 2 * kDefaultPacketBytes / pace_bps) : 0ms;
-  pace_.refill(turn.now, pace_bps, std::max({kBurst, gathering / 3, pair_time}));
+  pace_.refill(
+      turn.now, pace_bps,
+      std::max({std::min(kBurst + turn.stalled, kLongestGathering), gathering / 3, pair_time}));
   // What would only wait in this host's queue is better kept here, where the most urgent goes
   // first.
   if (turn.links.is_full(path_)) pace_.spend(std::max(pace_.bytes(), 0.0));

@@ -22,6 +22,8 @@ struct SendTurn {
   /// How old a new symbol is when it gets to this node.
   Duration age{};
   Peak peak;
+  /// For how long the host was kept from sending, by other than its own work.
+  Duration stalled{};
 };
 
 /// Numbers and sends one child's packets, within an allowance of bytes.

@@ -16,12 +16,14 @@ class RateCap {
   /// The rest is for clock error and the last packet of a turn.
   static constexpr double kShareUsed = 0.97;
 
-  /// How many bytes may leave now. `bytes_sent` is a running total.
-  double allowance(LocalTime now, std::optional<double> bps, std::uint64_t bytes_sent) {
+  /// How many bytes may leave now. `bytes_sent` is a running total. The line stood idle while the
+  /// host was `held_up`, so that time's allowance is kept, as far as a line's queue can take it.
+  double allowance(LocalTime now, std::optional<double> bps, std::uint64_t bytes_sent,
+                   Duration held_up = {}) {
     const std::uint64_t charged = std::exchange(bytes_charged_, bytes_sent);
     if (!bps) return kUnlimited;
     bucket_.spend(static_cast<double>(bytes_sent - charged));
-    bucket_.refill(now, kShareUsed * *bps, kBurst);
+    bucket_.refill(now, kShareUsed * *bps, std::min(kBurst + held_up, kLongestQueue));
     bucket_.forgive_debt_beyond(kLongestQueue);
     return bucket_.bytes();
   }

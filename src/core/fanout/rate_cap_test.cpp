@@ -22,5 +22,20 @@ TEST(RateCap, OldExcessDoesNotHoldUpATakeover) {
   EXPECT_GT(cap.allowance(start + 2min + 5ms, 80e6, 15'000'000), 0);
 }
 
+/// In milliseconds of the line, after a second in which nothing was sent.
+double allowance_after(Duration held_up) {
+  constexpr double kBps = 8e6;
+  RateCap cap;
+  const LocalTime start{1h};
+  cap.allowance(start, kBps, 0);
+  return cap.allowance(start + 1s, kBps, 0, held_up) / (RateCap::kShareUsed * kBps / 8) * 1000;
+}
+
+TEST(RateCap, KeepsTheAllowanceOfAStallUpToALinesQueue) {
+  EXPECT_NEAR(allowance_after(0ms), 10, 0.01);
+  EXPECT_NEAR(allowance_after(25ms), 35, 0.01);
+  EXPECT_NEAR(allowance_after(1s), 50, 0.01);
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -179,14 +179,17 @@ void Uplinks::send(LocalTime now) {
     if (const std::optional<SendTurn> turn = feed->begin_turn(now)) turns_.push_back({feed, *turn});
   }
 
+  const Duration held_up = now - std::min(due_at_, now);
+  // If the host's own work has held it up, larger sends would only make its turns longer still.
+  for (Turn& turn : turns_) turn.send.stalled = held_up - std::min(held_up, worked_);
   const std::uint64_t sent = links_.wire_bytes_sent();
-  Allowance host{host_cap_.allowance(now, limits_.stated, sent),
+  Allowance host{host_cap_.allowance(now, limits_.stated, sent, held_up),
                  processor_cap_.allowance(now, limits_.processor_limit, sent)};
   for (LineIndex index = 0; index < line_count(); ++index) {
     Line& line = lines_[index];
     line.bytes_left =
         line.cap.allowance(now, tighter(links_.lines()[index].uplink_bps, line.meter.pace_bps(now)),
-                           bytes_sent(index));
+                           bytes_sent(index), held_up);
   }
   const size_t fitting = queue_turns(now, is_short);
   const std::span queue(queue_);
@@ -211,6 +214,7 @@ void Uplinks::send(LocalTime now) {
     lines_[index].meter.note_turn(now, bytes_sent(index), who_is_held(index));
     if (!has_more(lines_[index])) resume_at_ = now + kPacingStep;
   }
+  due_at_ = std::max(now, next_wake());
 }
 
 UplinkMeter::Held Uplinks::who_is_held(LineIndex line) const {

@@ -36,6 +36,8 @@ class Uplinks {
   /// Returns what the feeds leave of the tightest limit, in bits a second, if any is known.
   std::optional<double> share(LocalTime now, const Limits& limits);
   void send(LocalTime now);
+  /// The processor time of the host's last turn.
+  void note_work(Duration worked) { worked_ = worked; }
   [[nodiscard]] LocalTime next_wake() const;
   [[nodiscard]] bool has_children() const;
 
@@ -80,6 +82,9 @@ class Uplinks {
   std::vector<Fanout*> feeds_;
   Limits limits_;
   LocalTime shared_at_ = kLongAgo;
+  /// When the last sending asked for the next.
+  LocalTime due_at_ = kNever;
+  Duration worked_{};
   RateCap host_cap_;
   RateCap processor_cap_;
   /// Set while the last turn has used up a budget, so that any feed may have more to send.

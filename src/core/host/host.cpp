@@ -156,7 +156,7 @@ void Host::note_busy(LocalTime now, Duration busy, Duration preempted) {
                           state_->links_.wire_bytes_sent());
 }
 
-void Host::note_turn(LocalTime now, Duration length) {
+void Host::note_turn(LocalTime now, Duration length, Duration away) {
   const LinkCounters& counters = state_->links_.counters();
   const std::uint64_t junk = counters.dropped_malformed + counters.dropped_forged +
                              counters.dropped_replayed + counters.dropped_stale;
@@ -168,6 +168,8 @@ void Host::note_turn(LocalTime now, Duration length) {
   turn.length = 2 * new_junk > read ? 0ns : length;
   // A frame that falls due in such a turn is too late at its end.
   turn.is_pressed |= state_->role() == Role::kEdge && length > kOutputWindow;
+  state_->uplinks_.note_work(length - away);
+  turn.was_stalled = 2 * away > length;
   state_->shedding_.note(now, turn);
   turn.wait = {};
 }

@@ -91,7 +91,8 @@ class Host {
   /// core. A server takes on only what it has time for.
   void note_busy(LocalTime now, Duration busy, Duration preempted = {});
   /// The whole length of that turn, in any role. A host that cannot keep up sheds its last feeds.
-  void note_turn(LocalTime now, Duration length);
+  /// The thread had no processor for `away` of it.
+  void note_turn(LocalTime now, Duration length, Duration away = {});
   /// A source's input for such a feed is to be thrown away unread.
   [[nodiscard]] bool is_shed(std::string_view feed) const;
   /// When a source's input for the feed last brought anything, read or not. That feed's job may

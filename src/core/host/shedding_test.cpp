@@ -27,7 +27,9 @@ struct Thread {
     // What is older has been thrown away.
     const double seconds = std::min(to_seconds(backlog), 2.0);
     const Duration length = stall + from_seconds(kept_load() * seconds);
-    shedding.note(now + length, {.length = length, .wait = backlog, .feeds = feeds});
+    shedding.note(
+        now + length,
+        {.length = length, .wait = backlog, .feeds = feeds, .was_stalled = 2 * stall > length});
     backlog = std::max<Duration>(length, 10ms);
     now += backlog;
     longest_turn = std::max(longest_turn, length);
@@ -48,6 +50,19 @@ TEST(Shedding, StallsShedNothing) {
       thread.take_turn(from_seconds(random.between(0.05, 5)));
       thread.take_turn();
       thread.take_turn();
+    }
+    EXPECT_EQ(thread.most_shed, 0) << seed;
+  }
+}
+
+TEST(Shedding, NorDoStallsInARow) {
+  for (int seed = 1; seed <= 200; ++seed) {
+    Random random(seed);
+    Thread thread{.feeds = 16, .load = random.between(0.05, 0.4)};
+    for (int spell = 0; spell < 30; ++spell) {
+      thread.run(1s);
+      for (int stall = 0; stall < 3; ++stall)
+        thread.take_turn(from_seconds(random.between(0, 0.3)));
     }
     EXPECT_EQ(thread.most_shed, 0) << seed;
   }
