@@ -101,10 +101,12 @@ class Application {
     visit_.mind_key(key_file_for(given, layout_, document.folder()), admitted_.authority);
     visit_.mind_signer(signer_);
     read_running_table();
-    // The secret for sealed feeds is the set's, and a folder from 0.2.0 would draw its own.
-    if (running_.seal && running_.seal != plan_.seal) {
-      plan_ = read_plan(document, running_.seal);
-      wanted_.seal = running_.seal;
+    // The secrets are the set's, and a folder that does not know one would draw its own.
+    if ((running_.seal && running_.seal != plan_.seal) ||
+        running_.taker_secrets != plan_.taker_secrets) {
+      plan_ = read_plan(document, running_);
+      wanted_.seal = plan_.seal;
+      wanted_.taker_secrets = plan_.taker_secrets;
     }
     lay_over_plan();
     for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);

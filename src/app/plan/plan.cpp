@@ -112,25 +112,28 @@ std::vector<PlannedPort> ports_of(const Config& config) {
 /// In a larger plan, an edge's file lists only the feeds that it has a right to.
 constexpr size_t kMostFeedsListedUnasked = 64;
 
-/// A new set gets one at once, or two operators with copies of its list would each draw their own.
-std::optional<SecretSeed> seal_of_set(const std::filesystem::path& list) {
+/// A new set gets its seal at once, or two operators with copies of its list would each draw their
+/// own.
+Rights last_table(const std::filesystem::path& list) {
   const std::optional<Admissions> admitted = Admissions::load(list);
-  if (!admitted) return random_seed();
-  return admitted->rights.read().value_or(FiledTable{}).facts().get<SecretSeed>(fact::kSeal);
+  if (!admitted) return {.seal = random_seed()};
+  return table_in(admitted->rights.read().value_or(FiledTable{}).facts()).value_or(Rights{});
 }
 
 class PlanReader {
  public:
   explicit PlanReader(Document& document) : document_(document), top_(document) {}
 
-  Plan read(const std::optional<SecretSeed>& seal) && {
+  Plan read(const Rights& running) && {
+    Rights last;
     if (const auto setting = top_.require("name", R"("cup")")) {
       const std::optional<std::string> name = setting->text();
       if (name && !is_valid_name(*name)) setting->reject(kNameRule);
       plan_.name = name.value_or("");
       if (is_valid_name(plan_.name))
-        plan_.seal = seal ? seal : seal_of_set(document_.folder() / (plan_.name + ".admitted"));
+        last = last_table(document_.folder() / (plan_.name + ".admitted"));
     }
+    plan_.seal = running.seal ? running.seal : last.seal;
     // The API puts it into the copies that it hands out, and is the only one to read it.
     std::ignore = top_.find("made_from", R"("5f0c9a41d7e2b863")");
     latency_ = top_.find("latency", R"("1200 ms")");
@@ -141,6 +144,7 @@ class PlanReader {
     for (size_t host = 0; host < plan_.hosts.size(); ++host) find_takers(host);
     if (const auto setting = top_.find("takers", R"({ tv2 = { via = "hub-1" } })"))
       takers_.read(*setting, plan_);
+    PlanTakers::give_secrets(plan_, running, last);
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
     if (priority_) order_ = read_names(*priority_, "feed", plan_.feeds);
     for (const std::string& feed : plan_.feeds) {
@@ -635,8 +639,8 @@ class PlanReader {
 
 }  // namespace
 
-Plan read_plan(Document& document, const std::optional<SecretSeed>& seal) {
-  return PlanReader(document).read(seal);
+Plan read_plan(Document& document, const Rights& running) {
+  return PlanReader(document).read(running);
 }
 
 }  // namespace lockstep

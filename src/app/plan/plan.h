@@ -79,12 +79,14 @@ struct Plan {
   std::optional<Rights> rights;
   /// See Rights::seal. A set from 0.2.0 has none until its plan seals a feed.
   std::optional<SecretSeed> seal;
+  /// See Rights::taker_secrets.
+  std::map<std::string, SecretSeed> taker_secrets;
   /// What is allowed, but probably not meant.
   std::vector<std::string> warnings;
 };
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
-/// `seal` is that of the running set, if the plan's folder may not know it.
-Plan read_plan(Document& document, const std::optional<SecretSeed>& seal = {});
+/// The secrets in the `running` table outrank those that the plan's folder knows.
+Plan read_plan(Document& document, const Rights& running = {});
 
 }  // namespace lockstep

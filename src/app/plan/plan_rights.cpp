@@ -223,6 +223,7 @@ Rights table_to_sign(const Plan& plan) {
   }
   table.feeds = plan.feeds;
   table.seal = plan.seal;
+  table.taker_secrets = plan.taker_secrets;
   table.opening_hours = plan.opening_hours;
   table.titles = plan.titles;
   std::ranges::copy_if(plan.feeds, std::back_inserter(table.slates), [&](const std::string& feed) {

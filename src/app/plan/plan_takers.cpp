@@ -15,10 +15,11 @@
 namespace lockstep {
 namespace {
 
-/// Every copy of the plan's folder, and the API, come to the same one, and no file has to hold it.
 /// No feed's name has a slash, so it is no feed's pass.
-std::string passphrase_for(const SecretSeed& seal, const std::string& taker) {
-  const Digest digest = keyed_digest(seal, bytes_of("passphrase/" + taker));
+std::string passphrase_for(const Plan& plan, const std::string& taker) {
+  const auto own = plan.taker_secrets.find(taker);
+  const SecretSeed secret = own != plan.taker_secrets.end() ? own->second : plan.seal.value();
+  const Digest digest = keyed_digest(secret, bytes_of("passphrase/" + taker));
   return fmt::format("{:02x}", fmt::join(std::span(digest).first(16), ""));
 }
 
@@ -186,6 +187,23 @@ void PlanTakers::grant_to_hubs(Plan& plan) {
   plan.rights = with_hubs_groups(*std::move(plan.rights), {names.begin(), names.end()});
 }
 
+void PlanTakers::give_secrets(Plan& plan, const Rights& running, const Rights& last) {
+  std::map<std::string_view, const Rights*> known_from;
+  for (const Rights* table : {&last, &running}) {
+    for (const Rights::Host& host : table->hosts) {
+      if (host.is_hub_taker) known_from[site_of_taker(host.name)] = table;
+    }
+  }
+  for (const auto& [name, taker] : plan.takers) {
+    const auto table = known_from.find(name);
+    if (table == known_from.end()) {
+      plan.taker_secrets[name] = random_seed();
+    } else if (table->second->taker_secrets.contains(name)) {
+      plan.taker_secrets[name] = table->second->taker_secrets.at(name);
+    }
+  }
+}
+
 void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
                         const RightsIndex& rights) const {
   for (const auto& [name, table] : tables_) {
@@ -193,7 +211,7 @@ void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
     const auto set = [&](const char* key, const std::string& text) {
       if (!text.empty()) draft.set({"takers", name, key}, toml::value(text), table.line);
     };
-    set("passphrase", passphrase_for(plan.seal.value_or(SecretSeed{}), name));
+    set("passphrase", passphrase_for(plan, name));
     set("first_feed", first_feed_for(name, hub, plan, rights));
     for (const Setting& setting : table.settings)
       draft.set({"takers", name, std::string(setting.key())}, setting.node());

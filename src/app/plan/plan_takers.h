@@ -11,6 +11,8 @@ class PlanTakers {
  public:
   /// Adds them to `plan`, which has its hosts and feeds.
   void read(const Setting& tables, Plan& plan);
+  /// A taker keeps the one that it has in the `running` table, or else in the folder's `last`.
+  static void give_secrets(Plan& plan, const Rights& running, const Rights& last);
   /// Notes the `program` and `audio` of one of the [[rights]], which `plan` has.
   void read_selection(const Setting& right, Plan& plan);
   /// A hub can pass on only what it has, so it gets each right that one of its takers gets.

@@ -9,6 +9,7 @@
 #include "app/keys/key_dates.h"
 #include "app/keys/key_file.h"
 #include "app/keys/own_secret.h"
+#include "app/plan/plan_rights.h"
 #include "app/plan/rollout.h"
 #include "app/plan/site_pages.h"
 #include "core/base/utc_text.h"
@@ -699,6 +700,45 @@ TEST_F(PlanTest, ATakerHasOnePassphraseForGoodWhichOnlyItsPageAndHubsHold) {
   for (const auto& [site, page] : pages)
     EXPECT_EQ(page.find(rai.channel.passphrase) != page.npos, site == "rai") << site;
   EXPECT_EQ(text_or_nothing(hosts / "oslo/node.toml").find(rai.channel.passphrase), text.npos);
+}
+
+TEST_F(PlanTest, ATakersPassphraseFollowsFromNothingThatWasKnownBefore) {
+  run();
+  const std::string without = text;
+  std::set<std::string> passphrases;
+  for (int times = 0; times < 2; ++times) {
+    text = without + std::string(kTakers);
+    run();
+    passphrases.insert(node("oslo").takers.at(0).channel.passphrase);
+    text = without;
+    run();
+  }
+  EXPECT_THAT(passphrases, testing::SizeIs(2));
+}
+
+TEST_F(PlanTest, ButOneThatWasHandedOutStays) {
+  text += kTakers;
+  Document first(folder.path() / "cup.toml", text);
+  Rights running = table_to_sign(read_plan(first));
+  const auto passphrase = [&] {
+    Document document(folder.path() / "cup.toml", text);
+    return read_plan(document, running).takers.at("tv2").served.channel.passphrase;
+  };
+  const std::string handed_out = passphrase();
+  run();
+  EXPECT_EQ(passphrase(), handed_out) << "this folder has drawn another";
+
+  // As 0.5.0 left it: printf passphrase/tv2 | openssl dgst -sha256 -mac hmac -macopt hexkey:00
+  running.seal = SecretSeed{};
+  running.taker_secrets.clear();
+  EXPECT_EQ(passphrase(), "528c09e7243a932fde071c969db61b39");
+}
+
+TEST_F(PlanTest, ARevocationNamesThePassphrasesThatItDoesNotEnd) {
+  text += kTakers;
+  run();
+  edit("relay-1 = { address = \"relay-1.example.net\" }", "");
+  EXPECT_THAT(run(), HasSubstr("can know the passphrases of rai, tv2"));
 }
 
 TEST_F(PlanTest, ATakerHasItsOwnRegionsRightsAndItsHubHasThoseToo) {

@@ -14,6 +14,7 @@
 #include "app/plan/plan_rights.h"
 #include "app/plan/site_pages.h"
 #include "core/base/codec.h"
+#include "core/base/taker_name.h"
 #include "core/control/rights_change.h"
 #include "core/crypto/sources_secret.h"
 
@@ -92,6 +93,7 @@ class Roller {
           fmt::join(rollout.lost, ", ")));
     }
     revoke_the_removed();
+    note_known_passphrases();
     sign_rights();
   }
 
@@ -484,6 +486,31 @@ class Roller {
         fs::remove(layout_.stem_of(name).parent_path(), not_empty);
       });
     }
+  }
+
+  /// Servers and operators hold every taker's passphrase, and a hub those of its own.
+  void note_known_passphrases() {
+    if (revoked_.empty() || plan_.takers.empty()) return;
+    const bool knows_all = std::ranges::any_of(revoked_, [this](const std::string& name) {
+      const Certificate* key = last_.find(name);
+      return is_operator(name) || (key != nullptr && key->role != Role::kEdge);
+    });
+    std::set<std::string> takers;
+    for (const FiledTable& table : last_.rights.as_previous()) {
+      for (const Rights::Host& host : table.rights().hosts) {
+        if (revoked_.contains(std::string(carrier_of(host.name))))
+          takers.emplace(site_of_taker(host.name));
+      }
+    }
+    std::vector<std::string> known;
+    for (const auto& [name, taker] : plan_.takers) {
+      if (knows_all || takers.contains(name)) known.push_back(name);
+    }
+    if (known.empty()) return;
+    rollout.notes.push_back(fmt::format(
+        "Whoever has a revoked key's files can know the passphrases of {}. To replace one, give "
+        "that taker a `passphrase` in a later plan.",
+        fmt::join(known, ", ")));
   }
 
   /// Running nodes hold on to a table until a later one replaces it.

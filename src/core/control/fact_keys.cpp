@@ -133,9 +133,10 @@ FactMap facts_as_stated(const Rights& table) {
   FactMap facts;
   facts.set(std::string(fact::kPlan),
             PlanFact{table.is_complete, table.applied_at, table.planned_at});
-  if (table.seal)
-    facts.apply(
-        std::array{Edit{std::string(fact::kSeal), Bytes(table.seal->begin(), table.seal->end())}});
+  const auto set_secret = [&facts](std::string key, const SecretSeed& secret) {
+    facts.apply(std::array{Edit{std::move(key), Bytes(secret.begin(), secret.end())}});
+  };
+  if (table.seal) set_secret(std::string(fact::kSeal), *table.seal);
   for (const std::string& feed : table.feeds) facts.set(fact::key(fact::kFeed, feed), true);
   for (const Rights::Host& host : table.hosts) {
     HostFact stated{host.role, host.region, host.site, std::nullopt, host.lag};
@@ -146,6 +147,8 @@ FactMap facts_as_stated(const Rights& table) {
   for (const std::string& feed : table.slates) facts.set(fact::key(fact::kSlate, feed), true);
   for (const auto& [site, hours] : table.opening_hours)
     facts.set(fact::key(fact::kHours, site), hours);
+  for (const auto& [taker, secret] : table.taker_secrets)
+    set_secret(fact::key(fact::kTakerSecret, taker), secret);
   for (const auto& [name, title] : table.titles) facts.set(fact::key(fact::kTitle, name), title);
   for (const Rights::Site& site : table.sites) set_list(facts, fact::kSite, site.name, site.nodes);
   set_selections(facts, table);
@@ -208,6 +211,9 @@ std::optional<Rights> table_in(const FactMap& facts) {
   });
   for (const auto& [key, value] : facts.under(fact::kSlate))
     table.slates.emplace_back(fact::word(key, 2));
+  for_each<SecretSeed>(facts, fact::kTakerSecret, [&](std::string taker, SecretSeed secret) {
+    table.taker_secrets.emplace(std::move(taker), secret);
+  });
   for_each<std::string>(facts, fact::kTitle, [&](std::string name, std::string title) {
     table.titles.emplace(std::move(name), std::move(title));
   });

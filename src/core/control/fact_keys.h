@@ -17,6 +17,7 @@
 //   table/hours/SITE           its opening hours, as text
 //   table/title/NAME           what pages call that site or match
 //   table/seal                 Rights::seal
+//   table/taker-secret/TAKER   Rights::taker_secrets
 //   planned/table/...          what the applied plan itself says there; see overlay.h
 //   pass/FEED                  only in the view of an edge with a right to the feed
 //   stamp                      TableStamp of the last change to the table
@@ -55,6 +56,7 @@ inline constexpr std::string_view kSelection = "table/selection/";
 inline constexpr std::string_view kHours = "table/hours/";
 inline constexpr std::string_view kTitle = "table/title/";
 inline constexpr std::string_view kSeal = "table/seal";
+inline constexpr std::string_view kTakerSecret = "table/taker-secret/";
 inline constexpr std::string_view kPlanned = "planned/";
 inline constexpr std::string_view kPass = "pass/";
 inline constexpr std::string_view kStamp = "stamp";

@@ -166,6 +166,9 @@ struct Rights {
   std::vector<MatchGrant> match_grants;
   /// What the passes of sealed feeds are made from; see pass_for(). No edge is told it.
   std::optional<SecretSeed> seal;
+  /// What each hub taker's passphrase is made from. It is drawn as the taker is added, so nobody
+  /// who has left by then can know it. A taker that 0.5.0 added has none, and goes by `seal`.
+  std::map<std::string, SecretSeed> taker_secrets;
   /// By site, as the plan words them. Only alarms go by them.
   std::map<std::string, std::string> opening_hours;
   /// By the name of a site or match, what pages call it.
