@@ -2,7 +2,8 @@
 //
 // How long a change takes to be in force at every host of a large set, and for how long it holds up
 // a server's thread. The hosts have links and decisions, and no feed. The network is simulated:
-// every path has a round trip of 200 ms and loses 5% each way. The CPU times are real.
+// every path has a round trip of 200 ms and loses 5% each way. The CPU times are real, and what a
+// server works out aside takes as long in the simulation.
 
 #include <fmt/core.h>
 
@@ -24,7 +25,12 @@ Duration cpu_time() {
 
 class TimedServer final : public Member {
  public:
-  using Member::Member;
+  TimedServer(TestNetwork& on, const std::string& name, Role role = Role::kRelay)
+      : Member(on, name, role) {
+    // The program stores on another thread, so advance() does it untimed.
+    is_disk_full = true;
+    control.work_aside([this](std::function<void()> work) { aside_ = std::move(work); });
+  }
 
   void receive(LocalTime now, LineIndex line, const Address& from, MutableBytes datagram) override {
     const Duration before = cpu_time();
@@ -33,9 +39,19 @@ class TimedServer final : public Member {
   }
   LocalTime advance(LocalTime now) override {
     const Duration before = cpu_time();
+    if (now >= aside_ends_at_) {
+      aside_ends_at_ = kNever;
+      control.finish_work(now);
+    }
     const LocalTime next = Member::advance(now);
     note(now, cpu_time() - before);
-    return next;
+    control.store_at_once(now, disk);
+    if (aside_) {
+      const Duration began = cpu_time();
+      std::exchange(aside_, nullptr)();
+      aside_ends_at_ = now + (cpu_time() - began);
+    }
+    return std::min(next, aside_ends_at_);
   }
 
   /// How far its thread would have been behind, if work took time here.
@@ -48,6 +64,8 @@ class TimedServer final : public Member {
   }
 
   LocalTime free_at_ = kLongAgo;
+  std::function<void()> aside_;
+  LocalTime aside_ends_at_ = kNever;
 };
 
 class LargeSet {

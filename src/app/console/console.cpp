@@ -172,7 +172,7 @@ void Console::take_up(LocalTime now, OpenedFolder folder) {
   }
   const Unread unread = unread_[kLogStore] && has_log_file_ ? Unread::kLog : Unread::kSomething;
   control_.note_unread(unread_.any() ? unread : Unread::kNothing);
-  control_.restore(now, stored);
+  control_.restore(now, std::move(stored));
   if (std::exchange(problem_, folder.problem) == folder.problem) return;
   if (problem_.empty()) {
     events_.report({.name = "state_usable", .message = state_dir_.string() + " can be used again"});
@@ -217,7 +217,8 @@ void Console::leave_mark() {
     marking_ = helpers_.run([this, mark] { leave_mark_beside(key_file_, authority_, *mark); });
 }
 
-std::string Console::take_signed_files(LocalTime now, const Config& config) {
+void Console::take_signed_files(LocalTime now, const Config& config,
+                                std::function<void(const std::string&)> reply) {
   std::string refusals;
   for (const ControlRecord& revocation : config.revocations) {
     try {
@@ -230,8 +231,10 @@ std::string Console::take_signed_files(LocalTime now, const Config& config) {
     }
   }
   control_.note_admitted(config.servers, config.revocations);
-  const std::string refusal = control_.file(now, config.rights);
-  return refusal.empty() ? refusals : refusals + refusal + '\n';
+  control_.file(now, config.rights,
+                [refusals, reply = std::move(reply)](const std::string& refusal) {
+                  reply(refusal.empty() ? refusals : refusals + refusal + '\n');
+                });
 }
 
 void Console::handle(LocalTime now, const NodeCommand& command, const Reply& reply) {
@@ -282,7 +285,7 @@ void Console::store_decisions(LocalTime now) {
     if (unread_[static_cast<size_t>(store)]) continue;
     StateFile& file = decision_files_.at(static_cast<size_t>(store));
     try {
-      file.save(now, control_.take_unsaved(store));
+      file.save_made(now, control_.take_unsaved(store));
     } catch (const std::runtime_error& error) {
       warn(error, "all that the node has learned holds, but is not stored yet");
     }
@@ -298,7 +301,8 @@ LocalTime Console::next_wake(LocalTime now) const {
 
 bool Console::is_at_rest() const {
   const std::array others{&memory_file_, &clocks_file_, &receivers_file_, &senders_file_};
-  return !look_.valid() && std::ranges::all_of(decision_files_, &StateFile::is_stored) &&
+  return !look_.valid() && !control_.is_revising() &&
+         std::ranges::all_of(decision_files_, &StateFile::is_stored) &&
          std::ranges::none_of(others, &StateFile::is_writing);
 }
 

@@ -44,9 +44,11 @@ class Console {
   /// While it is at rest: frees the folder for another process. Call nothing else afterwards.
   void leave_folder() { listener_.reset(); }
 
-  /// Hands in the revocations and rights that the node's file names. Returns what was refused and
-  /// why, which it has logged too.
-  std::string take_signed_files(LocalTime now, const Config& config);
+  /// Hands in the revocations and rights that the node's file names. `reply` is told what was
+  /// refused and why, which it has logged too.
+  void take_signed_files(
+      LocalTime now, const Config& config,
+      std::function<void(const std::string&)> reply = [](const std::string&) {});
 
  private:
   /// By Control::Store.

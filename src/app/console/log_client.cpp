@@ -90,8 +90,8 @@ std::string name_of(const Signer& signer) {
   return key != nullptr ? key->certificate.name : "the admitting key";
 }
 
-DeskAnswer LogClient::read(DeskRequest::Kind how) {
-  DeskAnswer answer = desk_.ask({.kind = how, .have = log_.position()});
+DeskAnswer LogClient::read_page(DeskRequest::Kind how) {
+  DeskAnswer answer = desk_.ask({.kind = how, .have = log_.position(), .takes_pages = true});
   if (how == DeskRequest::Kind::kSettle) lacks_votes_ = answer.outcome.kind != Outcome::Kind::kDone;
   require_done(answer);
   told_date_ = answer.date;
@@ -104,6 +104,17 @@ DeskAnswer LogClient::read(DeskRequest::Kind how) {
     throw std::runtime_error(
         "nothing was changed, since that server's log was not signed with this admitting key");
   }
+  has_begun_log_ |= answer.has_begun_log;
+  return answer;
+}
+
+DeskAnswer LogClient::read(DeskRequest::Kind how) {
+  DeskAnswer answer;
+  for (bool has_more = true; has_more;) {
+    const Position before = log_.position();
+    answer = read_page(how);
+    has_more = log_.position() > before && answer.head > log_.position();
+  }
   if (is_long(answer)) {
     const DeskAnswer again = desk_.ask({.kind = DeskRequest::Kind::kRead, .have = log_.position()});
     require_done(again);
@@ -112,7 +123,6 @@ DeskAnswer LogClient::read(DeskRequest::Kind how) {
   }
   date_ = present_date();
   least_latencies_ = answer.least_latencies;
-  has_begun_log_ |= answer.has_begun_log;
   return answer;
 }
 

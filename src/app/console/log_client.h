@@ -55,6 +55,7 @@ class LogClient {
   [[nodiscard]] const LeastLatencies& least_latencies() const { return least_latencies_; }
 
  private:
+  DeskAnswer read_page(DeskRequest::Kind how);
   [[nodiscard]] UtcTime present_date() const { return told_date_ + (desk_.now() - told_at_); }
   /// Drafts `change` and returns its entry, which is dated for the moment at which it is ready.
   SignedEntry sign_in_time(Change& change, const std::function<Change()>& draft,

@@ -56,8 +56,9 @@ class LogClientTest : public testing::Test, public MemberSet, public ServerDesk 
 
 TEST_F(LogClientTest, IsNotDoneByAnotherRequestsAnswerOrWithoutVotes) {
   at_next_proposal = [&](const DeskRequest&) {
-    return DeskAnswer{.outcome = run(north, granting("rome")),
-                      .entries = north.control.log()->entries()};
+    const Outcome outcome = run(north, granting("rome"));
+    const auto& entries = north.control.log()->entries();
+    return DeskAnswer{.outcome = outcome, .entries = {entries.begin(), entries.end()}};
   };
   EXPECT_EQ(grant("oslo"), kUnknown);
   at_next_proposal = [](const DeskRequest& request) {
@@ -112,6 +113,17 @@ TEST_F(LogClientTest, NoKeeperVotesForASwitchAfterItsTime) {
   };
   EXPECT_EQ(give(), kRefused);
   EXPECT_EQ(give(), kDone);
+}
+
+TEST_F(LogClientTest, ReadsALongLogInPages) {
+  for (const std::uint8_t filling : {1, 2, 3})
+    run(north,
+        [=](const FactMap&) { return Change{.edits = {{"large", Bytes(2'100'000, filling)}}}; });
+  const DecisionLog& whole = *north.control.log();
+  EXPECT_LT(ask({.takes_pages = true}).entries.size(), whole.entries().size());
+  EXPECT_EQ(ask({}).entries.size(), whole.entries().size()) << "for a command of 0.5.0";
+  client.read(Asked::kRead);
+  EXPECT_EQ(client.log().position(), whole.position());
 }
 
 class EndOfMatch : public LogClientTest {

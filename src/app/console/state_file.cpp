@@ -36,6 +36,11 @@ StateFile::Found StateFile::recover() const {
 }
 
 void StateFile::save(LocalTime now, std::optional<Bytes> content) {
+  if (!content) return save_made(now, {});
+  save_made(now, [bytes = *std::move(content)] { return bytes; });
+}
+
+void StateFile::save_made(LocalTime now, std::function<Bytes()> content) {
   if (content) {
     unsaved_ = std::move(content);
     ++last_taken_;
@@ -55,13 +60,13 @@ void StateFile::save(LocalTime now, std::optional<Bytes> content) {
     }
   }
   if (!unsaved_) return;
-  saving_content_ = *std::exchange(unsaved_, std::nullopt);
+  saving_content_ = std::exchange(unsaved_, nullptr);
   last_begun_ = last_taken_;
   saving_ = helpers_.run([this] {
     if (room_ == Room::kHeld) {
-      write_wrapped_with_spare(path_, kind_, remark_, saving_content_);
+      write_wrapped_with_spare(path_, kind_, remark_, saving_content_());
     } else {
-      write_wrapped(path_, kind_, remark_, saving_content_, IfExists::kReplace);
+      write_wrapped(path_, kind_, remark_, saving_content_(), IfExists::kReplace);
     }
   });
 }

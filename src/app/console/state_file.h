@@ -44,6 +44,8 @@ class StateFile {
   /// Takes the new content, if there is any, and starts a write when none is under way. It never
   /// blocks. Throws std::runtime_error when writes begin to fail, and keeps trying.
   void save(LocalTime now, std::optional<Bytes> content);
+  /// The same, for content that is slow to put together. That is done off the node's thread too.
+  void save_made(LocalTime now, std::function<Bytes()> content);
   /// Contents are numbered from 1, in the order in which save() took them.
   [[nodiscard]] std::uint64_t last_taken() const { return last_taken_; }
   [[nodiscard]] std::uint64_t last_stored() const { return last_stored_; }
@@ -61,9 +63,9 @@ class StateFile {
   std::string remark_;
   Room room_;
   /// The newest content, until a write of it has begun.
-  std::optional<Bytes> unsaved_;
+  std::function<Bytes()> unsaved_;
   /// Of the write that is under way.
-  Bytes saving_content_;
+  std::function<Bytes()> saving_content_;
   std::future<void> saving_;
   LocalTime save_at_ = kLongAgo;
   std::uint64_t last_taken_ = 0;

@@ -26,7 +26,7 @@ StoredFacts stored_facts(std::span<const std::filesystem::path> state_dirs) {
     const StoredLog stored = StoredLog::read(read_wrapped(state_dir / kLogFile, FileKind::kLog));
     const Credentials set{stored.authority, {stored.set}};
     DecisionLog log(set, rules_of_decisions());
-    log.merge(stored.entries);
+    stored.merge_into(log);
     const bool is_log = !stored.entries.empty();
     const std::pair rank(is_log ? log.position() : stored.view.position(), is_log);
     if (rank <= best) continue;

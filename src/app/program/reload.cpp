@@ -121,7 +121,6 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
     return;
   }
   ends_.add(fresh);
-  const std::string refusals = console_.take_signed_files(local_now(), fresh) + local_failure;
   instruct_host(fresh);
   ends_.remove_all_but(fresh);
   if (!part) report({.name = "reloaded", .message = "read " + config_.file.string() + " again"});
@@ -146,7 +145,10 @@ void Runtime::apply(const PlanFollower::Reading& reading, const std::optional<Se
   config_.keep_records = fresh.keep_records;
   config_.allowed_remote = fresh.allowed_remote;
   config_.status.checks_content = fresh.status.checks_content;
-  reply(refusals.empty(), refusals.empty() ? remark : remark + "reloaded, but " + refusals);
+  console_.take_signed_files(local_now(), fresh, [=](const std::string& refused) {
+    const std::string refusals = refused + local_failure;
+    reply(refusals.empty(), refusals.empty() ? remark : remark + "reloaded, but " + refusals);
+  });
   finish_reload();
 }
 

@@ -174,6 +174,7 @@ void Runtime::run() {
 }
 
 void Runtime::start() {
+  host_.control().work_aside(std::bind_front(&Runtime::work_on_decisions, this));
   suspended_ = time_suspended();
   tighten_timers();
   // A stalled interface takes a socket for each peer.
@@ -193,6 +194,17 @@ void Runtime::start() {
                      {"pid", std::int64_t{getpid()}},
                      {"priority", realtime ? "real-time" : "normal"},
                      {"memory", locked ? "locked" : "unlocked"}}});
+}
+
+void Runtime::work_on_decisions(std::function<void()> work) {
+  mailbox_.run_aside([this, work = std::move(work)]() -> Mailbox::Task {
+    try {
+      work();
+    } catch (const std::exception&) {
+      return [failure = std::current_exception()] { std::rethrow_exception(failure); };
+    }
+    return [this] { host_.control().finish_work(local_now()); };
+  });
 }
 
 void Runtime::take_turn() {

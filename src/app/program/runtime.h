@@ -95,6 +95,8 @@ class Runtime final : private Platform {
   /// Plays the frames in hand, and closes the record.
   void play_out();
 
+  /// Runs it off this thread. What it throws is thrown here.
+  void work_on_decisions(std::function<void()> work);
   void follow_plan(LocalTime now);
   void take_new_part();
   /// Reads the node's files again, and any new part of the plan, off this thread.

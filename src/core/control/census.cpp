@@ -12,15 +12,6 @@ constexpr Duration kCommandLasts = 10s;
 /// Of which marks have told.
 constexpr size_t kMostLogs = 64;
 
-std::vector<KnownServer> servers_in_plan(const FactMap& facts) {
-  std::vector<KnownServer> servers;
-  for (const auto& [key, value] : facts.under(fact::kHost)) {
-    const Role role = unpack<HostFact>(*value).value_or(HostFact{}).role;
-    if (role != Role::kEdge) servers.push_back({role, std::string(fact::word(key, 2))});
-  }
-  return servers;
-}
-
 KnownServer server_of(const Certificate& key) {
   return {key.role, std::string(key_name(key.name)), key.issued};
 }
@@ -40,8 +31,8 @@ void Census::note_files(std::span<const AdmittedServer> admitted,
   merge_lists();
 }
 
-void Census::note_filed_plan(const FactMap& plan) {
-  in_filed_plan_ = servers_in_plan(plan);
+void Census::note_filed_plan(std::vector<KnownServer> servers) {
+  in_filed_plan_ = std::move(servers);
   merge_lists();
 }
 
@@ -96,8 +87,7 @@ bool Census::note_met_by(const Peer& peer, std::span<const KnownServer> servers)
 void Census::read_candidacies(const Position& before) {
   if (!log_.contains(before)) in_log_.clear();
   for (const SignedEntry& entry : log_.entries_after(before)) {
-    const Change change = unpack<Change>(entry.change).value_or(Change{});
-    for (const Candidacy& candidacy : change.candidacies) {
+    for (const Candidacy& candidacy : log_.traces()[&entry - log_.entries().data()]->candidacies) {
       if (!candidacy.is_genuine(around_.links.credentials().authority)) continue;
       in_log_[candidacy.certificate.name] = server_of(candidacy.certificate);
       voter_.note_candidacy(candidacy, !entry.author && entry.position().index == 1);
@@ -105,10 +95,8 @@ void Census::read_candidacies(const Position& before) {
   }
 }
 
-void Census::note_log(LocalTime now, const Position& before) {
-  const auto first = std::ranges::find_if(
-      log_.entries(), [](const SignedEntry& entry) { return entry.position().has_keepers; });
-  const Digest beginning = first != log_.entries().end() ? first->hash() : Digest{};
+void Census::note_log(LocalTime now, const Position& before, std::vector<KnownServer> planned) {
+  const Digest beginning = log_.first_with_keepers().hash;
   if (!log_.contains(before)) given_up_ = before.rank();
   if (std::exchange(beginning_, beginning) != beginning) {
     at_beginning_.clear();
@@ -121,7 +109,7 @@ void Census::note_log(LocalTime now, const Position& before) {
       if (has_run(name)) at_beginning_.push_back({server.role, name, server.issued});
     }
   }
-  in_plan_ = servers_in_plan(log_.facts());
+  in_plan_ = std::move(planned);
   if (log_.position().generation != before.generation) heard_in_generation_.clear();
   merge_lists();
   if (!around_.links.peers().empty()) tick(now);

@@ -21,7 +21,7 @@ class Census {
   /// The servers in the node's key file, and the revocations that came with its plan.
   void note_files(std::span<const AdmittedServer> admitted,
                   std::span<const ControlRecord> revocations);
-  void note_filed_plan(const FactMap& plan);
+  void note_filed_plan(std::vector<KnownServer> servers);
   /// The servers named by a command that sees the admitting key's folder. Returns whether that is
   /// news.
   bool note_folder(LocalTime now, std::span<const KnownServer> admitted);
@@ -31,7 +31,7 @@ class Census {
   /// The servers that `peer` has met. Returns whether that is news.
   bool note_met_by(const Peer& peer, std::span<const KnownServer> servers);
   /// Call it after each change of the log.
-  void note_log(LocalTime now, const Position& before);
+  void note_log(LocalTime now, const Position& before, std::vector<KnownServer> planned);
   /// Call it once the log has been read from the disk.
   void note_restored() { restored_ = beginning_; }
   /// A command is told that the log is stored up to there.

@@ -25,16 +25,23 @@ Control::Control(Links& links, EventSink& events, const SecretSeed& seed, Contro
     : hooks_(std::move(hooks)),
       courier_(links),
       gossip_(links, revoked_, std::bind_front(&Control::offer, this)),
-      around_{links, courier_, gossip_, revoked_, hooks_, events},
+      around_{links, courier_, gossip_, revoked_, hooks_, events, aside_},
       desk_(links, [this] { return decisions_->position(); }) {
   if (around_.own().role == Role::kEdge) {
     view_.emplace(around_);
     return;
   }
-  replica_.emplace(around_, log_saving_, seed, [this](LocalTime now, auto lost) {
-    note_fork(now, lost);
-    put_into_force(now, log()->position(), log()->facts());
+  replica_.emplace(around_, log_saving_, seed, [this](LocalTime now) {
+    const Revision& revision = replica_->revision();
+    note_fork(now, *revision.lost);
+    history_ = revision.history;
+    put_into_force(now, revision.decisions);
   });
+}
+
+void Control::finish_work(LocalTime now) {
+  aside_.finish(now);
+  advance(now);
 }
 
 Saving& Control::saving(Store store) {
@@ -42,8 +49,8 @@ Saving& Control::saving(Store store) {
   return store == Store::kLog ? log_saving_ : revocations_saving_;
 }
 
-void Control::restore(LocalTime now, const Stored& saved) {
-  const auto& [records, log, votes] = saved;
+void Control::restore(LocalTime now, Stored saved) {
+  auto& [records, log, votes] = saved;
   // A disk may be mended after the node has learned what is not on it.
   if (!revoked_.all().empty()) revocations_saving_.note_change();
   if (view_ && view_->position().index > 0) log_saving_.note_change();
@@ -58,7 +65,7 @@ void Control::restore(LocalTime now, const Stored& saved) {
     }
   }
   if (replica_) {
-    replica_->restore(now, log, votes, std::move(old_records));
+    replica_->restore(now, std::move(log), std::move(votes), std::move(old_records));
   } else {
     // An edge forgets the other sites' rights, which it used to store.
     if (!old_records.empty()) revocations_saving_.note_change();
@@ -67,19 +74,25 @@ void Control::restore(LocalTime now, const Stored& saved) {
   advance(now);
 }
 
-std::optional<Bytes> Control::take_unsaved(Store store) {
-  if (!saving(store).take()) return std::nullopt;
-  if (store == Store::kVotes) return replica_->voter().save();
+std::function<Bytes()> Control::take_unsaved(Store store) {
+  if ((replica_ && replica_->is_restoring()) || !saving(store).take()) return {};
+  if (store == Store::kVotes) return [votes = replica_->voter().save()] { return votes; };
   if (store == Store::kLog) {
-    StoredLog stored = replica_ ? StoredLog{.entries = log()->entries()} : view_->stored();
+    StoredLog stored = replica_ ? StoredLog{} : view_->stored();
     stored.set = around_.links.feed();
     stored.authority = around_.links.credentials().authority;
-    return pack(stored);
+    if (!replica_) return [stored = std::move(stored)] { return pack(stored); };
+    return [stored, log = *log()] {
+      StoredLog whole = stored;
+      whole.entries.assign(log.entries().begin(), log.entries().end());
+      whole.implied = log.implied_edits();
+      return pack(whole);
+    };
   }
   std::vector<ControlRecord> records;
   for (const auto& [name, held] : revoked_.all()) records.push_back(held.record);
   if (replica_) std::ranges::copy(replica_->old_records(), std::back_inserter(records));
-  return encode(records);
+  return [records = std::move(records)] { return encode(records); };
 }
 
 void Control::note_stored(LocalTime now, Store store, std::uint64_t content) {
@@ -91,10 +104,10 @@ void Control::note_stored(LocalTime now, Store store, std::uint64_t content) {
 void Control::store_at_once(LocalTime now, Stored& disk) {
   for (bool has_stored = true; std::exchange(has_stored, false);) {
     for (const Store store : kStores) {
-      std::optional<Bytes> content = take_unsaved(store);
+      const std::function<Bytes()> content = take_unsaved(store);
       if (!content) continue;
       const auto place = static_cast<size_t>(store);
-      disk.at(place) = *std::move(content);
+      disk.at(place) = content();
       note_stored(now, store, ++stored_at_once_.at(place));
       has_stored = true;
     }
@@ -155,22 +168,27 @@ void Control::amend(LocalTime now, const ControlRecord& control, const std::stri
   if (replica_ && !is_revoked_) replica_->amend(now, control, feed);
 }
 
-std::string Control::file(LocalTime now, RightsFile file) {
-  return replica_ ? replica_->file(now, std::move(file)) : "";
+void Control::file(LocalTime now, RightsFile file, std::function<void(const std::string&)> reply) {
+  if (!replica_) return reply("");
+  replica_->file(now, std::move(file), std::move(reply));
 }
 
-void Control::put_into_force(LocalTime now, const Position& position, const FactMap& facts) {
-  if (position == decisions_->position()) return;
-  const std::shared_ptr<const Decisions> before = decisions_;
-  decisions_ = std::make_shared<Decisions>(position, facts, before.get());
+std::string Control::file(LocalTime now, RightsFile file) {
+  const auto refusal = std::make_shared<std::string>();
+  this->file(now, std::move(file), [refusal](const std::string& why) { *refusal = why; });
+  return *refusal;
+}
+
+void Control::put_into_force(LocalTime now, std::shared_ptr<const Decisions> decisions) {
+  if (decisions->position() == decisions_->position()) return;
+  const std::shared_ptr<const Decisions> before = std::exchange(decisions_, std::move(decisions));
+  const FactMap& facts = decisions_->facts();
   if (table() != before->table() || has_lost_rights_) index_rights();
-  if (table() != before->table()) end_warnings_.clear();
+  if (table() != before->table()) end_warnings_.note_new_table();
   const std::string own = fact::key(fact::kForHost, key_name(around_.own().name), {});
   if (!before->facts().edits_towards(facts, own).empty()) parts_.reset();
-  if (around_.own().role == Role::kSource) {
+  if (around_.own().role == Role::kSource)
     notices_.note_log(now, around_.date(now), log()->entries());
-    history_ = std::make_shared<DecisionHistory>(decisions_, log()->traces(), history_);
-  }
   has_revocations_to_review_ |=
       !before->facts().edits_towards(facts, PlanRevocation::kPrefix).empty();
   log_changes(now, *before);
@@ -194,7 +212,7 @@ void Control::take_up_plans_revocations(LocalTime now) {
 
 void Control::tell_peers(LocalTime now) {
   // Nobody has caught up with a server that cannot say what its disk holds.
-  const bool is_unread = replica_ && replica_->unread != Unread::kNothing;
+  const bool is_unread = replica_ && replica_->unread() != Unread::kNothing;
   gossip_.set_word(now,
                    {decisions_->position(), !replica_ || (log_saving_.is_stored() && !is_unread),
                     replica_ && (replica_->voter().has_open_vote() || is_unread),
@@ -217,10 +235,7 @@ Policy Control::policy_for(const std::string& feed, UtcTime date) const {
 
 const std::optional<std::string>& Control::warning_of_end(const std::string& feed,
                                                           UtcTime date) const {
-  const auto [known, is_new] = end_warnings_.try_emplace(feed);
-  if (is_new || !known->second.holds.contains(date))
-    known->second = decisions_->warning_of_end(feed, date);
-  return known->second.text;
+  return end_warnings_.of(decisions_, feed, date);
 }
 
 void Control::note_latency(const std::string& feed, Duration latency) {
@@ -327,7 +342,7 @@ std::vector<std::string> Control::troubles(LocalTime now) const {
     found.push_back(peer->name() + " runs 0.3.0, which may miss decisions; upgrade it");
     break;
   }
-  if (replica_ && replica_->unread != Unread::kNothing) {
+  if (replica_ && replica_->unread() != Unread::kNothing) {
     found.emplace_back(
         "this server cannot read its state folder, so it takes no part in decisions");
   } else if (has_lost_rights_) {
@@ -345,7 +360,8 @@ void Control::advance(LocalTime now) {
       note_loss(now, fmt::format(
                          "the entry {} that this edge obeyed is undone; check `lockstep controls`",
                          *lost));
-    put_into_force(now, view_->position(), view_->facts());
+    put_into_force(
+        now, std::make_shared<Decisions>(view_->position(), view_->facts(), decisions_.get()));
   }
   if (replica_) {
     replica_->advance(now);
@@ -359,15 +375,18 @@ void Control::handle_message(LocalTime now, const Peer& from, ByteView message) 
   const ControlMessage type{message[0]};
   if (type <= ControlMessage::kRevocation) {
     gossip_.handle_message(now, from, message);
-    if (replica_) replica_->exchange().review(now, from);
+    if (replica_) replica_->review(now, from);
     if (view_) view_->review(now, from);
   } else if (type == ControlMessage::kSlice || type == ControlMessage::kSliceReceived) {
-    const std::optional<Courier::Delivery> letter = courier_.handle_message(now, from, message);
+    std::optional<Courier::Delivery> letter = courier_.handle_message(now, from, message);
     if (!letter) return;
-    if (replica_) replica_->handle_letter(now, from, letter->kind, letter->body);
-    if (view_) view_->handle_letter(now, from, letter->kind, letter->body);
+    if (replica_) {
+      replica_->handle_letter(now, from, letter->kind, std::move(letter->body));
+    } else {
+      view_->handle_letter(now, from, letter->kind, letter->body);
+    }
   } else if (type == ControlMessage::kStock || type == ControlMessage::kSliceOfChange) {
-    if (!replica_ || !replica_->exchange().handle_message(now, from, message)) return;
+    if (!replica_ || !replica_->handle_message(now, from, message)) return;
   } else {
     return desk_.handle_message(now, from, message);
   }
@@ -398,7 +417,7 @@ void Control::handle_date(LocalTime now, UtcTime date) {
 
 void Control::peer_up(LocalTime now, const Peer& peer) {
   gossip_.peer_up(now, peer);
-  if (replica_) replica_->exchange().review(now, peer);
+  if (replica_) replica_->review(now, peer);
 }
 
 void Control::peer_down(NodeId peer) {
@@ -426,7 +445,7 @@ void Control::tick(LocalTime now) {
   if (std::exchange(has_revocations_to_review_, false)) take_up_plans_revocations(now);
   is_revoked_ = around_.links.is_revoked(around_.own());
   courier_.tick(now);
-  gossip_.tick(now);
+  gossip_.tick(now, replica_ ? replica_->revising_since() : kNever);
   desk_.tick(now);
   if (replica_ && !is_revoked_) replica_->tick(now);
   if (view_) view_->tick(now);

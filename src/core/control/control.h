@@ -4,7 +4,7 @@
 // holds whole and of which an edge holds its own view. Revocations go beside the log, since they
 // need no order. A node obeys the newest that it holds, so the feed never waits for a vote.
 
-#include "core/control/history.h"
+#include "core/control/end_warnings.h"
 #include "core/control/plan_desk.h"
 #include "core/control/replica.h"
 
@@ -20,10 +20,19 @@ class Control {
 
   Control(Links& links, EventSink& events, const SecretSeed& seed, ControlHooks hooks = {});
 
+  /// From now on slow work is left to `runner`, which has finish_work() called after each call.
+  void work_aside(Aside::Runner runner) { aside_.set_runner(std::move(runner)); }
+  void finish_work(LocalTime now);
+  /// Whether the log is about to change.
+  [[nodiscard]] bool is_revising() const {
+    return replica_ && replica_->revising_since() != kNever;
+  }
+
   /// Takes up what take_unsaved() gave before a restart.
-  void restore(LocalTime now, const Stored& saved);
-  /// What to store, if that has changed since the last call.
-  std::optional<Bytes> take_unsaved(Store store);
+  void restore(LocalTime now, Stored saved);
+  /// What to store, or empty unless that has changed since the last call. It is slow to call, and
+  /// any thread may.
+  std::function<Bytes()> take_unsaved(Store store);
   /// Contents are numbered from 1, in the order in which they were taken. No vote is given and no
   /// change is confirmed before it is stored.
   void note_stored(LocalTime now, Store store, std::uint64_t content);
@@ -40,7 +49,9 @@ class Control {
   /// A control that this source gives by itself. Call it again for as long as it is wanted.
   void amend(LocalTime now, const ControlRecord& control, const std::string& feed);
   /// The rights that this node's own file names. It proposes them for as long as they are news and
-  /// undo nothing. Returns why they are refused, if they are, which it has logged too.
+  /// undo nothing. `reply` is told why they are refused, if they are, which it has logged too.
+  void file(LocalTime now, RightsFile file, std::function<void(const std::string&)> reply);
+  /// The same, for a Control that does not work aside.
   std::string file(LocalTime now, RightsFile file);
   /// The servers that this node's key file lists, and the revocations that came with its plan.
   void note_admitted(const std::vector<AdmittedServer>& servers,
@@ -56,7 +67,7 @@ class Control {
   }
   /// Call it before restore().
   void note_unread(Unread unread) {
-    if (replica_) replica_->unread = unread;
+    if (replica_) replica_->note_unread(unread);
   }
 
   /// Never null. A change makes a new one, here and below, so other threads may keep these.
@@ -147,7 +158,7 @@ class Control {
   [[nodiscard]] bool have_revocations_reached_source(LocalTime now, LocalTime since) const;
   void answer_revokers(LocalTime now);
 
-  void put_into_force(LocalTime now, const Position& position, const FactMap& facts);
+  void put_into_force(LocalTime now, std::shared_ptr<const Decisions> decisions);
   void take_up_plans_revocations(LocalTime now);
   void tell_peers(LocalTime now);
   void note_fork(LocalTime now, std::span<const SignedEntry> lost);
@@ -160,6 +171,7 @@ class Control {
 
   ControlHooks hooks_;
   RevocationSet revoked_;
+  Aside aside_;
   Courier courier_;
   Gossip gossip_;
   Neighbourhood around_;
@@ -186,8 +198,7 @@ class Control {
   std::map<std::string, ControlRecord> noticed_;
   /// Nothing until they are asked for.
   mutable std::optional<Parts> parts_;
-  /// By feed, for the table in force.
-  mutable std::map<std::string, Decisions::EndWarning> end_warnings_;
+  mutable EndWarnings end_warnings_{aside_};
   std::vector<Revoking> revokers_;
   std::array<std::uint64_t, kStores.size()> stored_at_once_{};
   std::string lost_change_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/base/ensure.h"
+#include "core/control/already_so.h"
 
 namespace lockstep {
 namespace {
@@ -36,12 +37,10 @@ void Coordinator::submit(LocalTime now, Drafter drafter, Duration patience, Repo
 void Coordinator::submit(LocalTime now, SignedEntry entry, const Digest& parent, Duration patience,
                          Report report) {
   const size_t waiting = jobs_.size();
-  const auto check = [this, entry = std::move(entry)](LocalTime /*now*/) {
-    log_.check_proposal(entry);
-    return entry;
-  };
-  submit(now, check, patience, std::move(report));
-  if (jobs_.size() > waiting) jobs_.back().only_after = parent;
+  submit(now, {}, patience, std::move(report));
+  if (jobs_.size() == waiting) return;
+  jobs_.back().only_after = parent;
+  jobs_.back().given = std::make_shared<SignedEntry>(std::move(entry));
 }
 
 void Coordinator::await_storing(LocalTime now, const Position& entry, Duration patience,
@@ -49,15 +48,18 @@ void Coordinator::await_storing(LocalTime now, const Position& entry, Duration p
   storing_.push_back({entry, now + patience, std::move(report)});
 }
 
-SignedEntry Coordinator::draft(LocalTime now, Change change,
-                               std::optional<DecisionLog::Reconfiguration> reconfiguration) {
-  change.date = around_.date(now);
-  change.nonce = secrets_.next_number();
-  return log_.draft(change, around_.links.credentials(), std::move(reconfiguration));
+Coordinator::Report Coordinator::Job::take_report() {
+  if (!drafted || !*drafted) return std::move(report);
+  return [report = std::move(report), summary = (*drafted)->summary,
+          already_so = (*drafted)->already_so](LocalTime now, Outcome outcome) {
+    if (outcome.kind == kDone && !already_so.empty()) outcome = {kRefused, already_so};
+    outcome.summary = summary;
+    report(now, outcome);
+  };
 }
 
 void Coordinator::finish(LocalTime now, const Outcome& outcome) {
-  const Report report = std::move(jobs_.front().report);
+  const Report report = jobs_.front().take_report();
   jobs_.pop_front();
   round_.reset();
   report(now, outcome);
@@ -98,7 +100,7 @@ bool Coordinator::settle_job(LocalTime now) {
   Job& job = jobs_.front();
   if (job.entry && log_.contains(job.entry->position())) {
     await_storing(now, job.entry->position(), std::max(job.deadline - now, kLeastWaitForDisks),
-                  std::move(job.report));
+                  job.take_report());
     jobs_.pop_front();
     return true;
   }
@@ -107,7 +109,13 @@ bool Coordinator::settle_job(LocalTime now) {
     finish(now, {kUnknown, "the log was renewed or replaced during the vote"});
     return true;
   }
-  if (job.head != log_.position()) job.entry.reset();
+  if (job.head != log_.position()) {
+    job.entry.reset();
+    job.drafted.reset();
+  }
+  // A change that takes longer to draft than its job may last must still be made.
+  if (job.drafting_since) job.deadline += now - *job.drafting_since;
+  job.drafting_since = job.drafted && !*job.drafted ? std::optional(now) : std::nullopt;
   if (job.only_after && job.only_after != log_.position().hash) {
     finish(now, {kOvertaken, "another change came first"});
   } else if (now >= job.deadline) {
@@ -151,6 +159,8 @@ bool Coordinator::advance(LocalTime now, bool is_log_stored) {
   }
   if (!round_ || round_->question.is_bootstrap != is_bootstrap || now >= round_->retry_at)
     begin_round(now, is_bootstrap);
+  for (auto& [voter, answer] : std::exchange(round_->unexamined, {}))
+    handle_answer(now, voter, std::move(answer));
   if (round_->proposer.is_chosen()) {
     commit(now);
     return true;
@@ -214,25 +224,76 @@ bool Coordinator::ask_voters(LocalTime now) {
   return true;
 }
 
+Later<Coordinator::Drafted> Coordinator::draft_aside(LocalTime now, Draft draft) {
+  return around_.aside.later([draft = std::move(draft), log = log_,
+                              key = around_.links.credentials(), date = around_.date(now),
+                              nonce = secrets_.next_number()] {
+    Drafted drafted{.finding = {"", log}};
+    try {
+      Change change;
+      try {
+        change = draft.change(log);
+        drafted.summary = change.summary;
+      } catch (const AlreadySo& refusal) {
+        change = refusal.fence();
+        drafted.already_so = refusal.what();
+      }
+      change.date = date;
+      change.nonce = nonce;
+      drafted.entry = log.draft(change, key, draft.reconfiguration);
+      drafted.finding = Examiner::Finding::of(log, *drafted.entry);
+    } catch (const RefusedChange& refusal) {
+      drafted.finding.fault = refusal.what();
+    }
+    return drafted;
+  });
+}
+
+std::optional<SignedEntry> Coordinator::entry_of(const Later<Drafted>& drafted) {
+  if (!*drafted) {
+    doubt_ = "this server is still working the change out";
+    return std::nullopt;
+  }
+  const auto& [entry, finding, summary, already_so] = **drafted;
+  if (!entry || !finding.fault.empty()) throw RefusedChange(finding.fault);
+  examiner_.note(*entry, finding);
+  return entry;
+}
+
 std::optional<SignedEntry> Coordinator::draft_bootstrap(LocalTime now) {
+  if (round_->bootstrap) return entry_of(round_->bootstrap);
   const auto candidates = voter_set_.candidates(now);
   const bool has_enough =
       voter_set_.gather(now) ||
       (candidates.size() >= 3 && candidates[2].second.certificate.role == Role::kRelay);
   if (!has_enough && now <= round_->began + kWaitForCandidates) return std::nullopt;
-  const std::optional<VoterSet::Proposal> proposal = voter_set_.propose_bootstrap(now);
+  std::optional<VoterSet::Proposal> proposal = voter_set_.propose_bootstrap(now);
   if (!proposal) return std::nullopt;
-  return draft(now, proposal->change, proposal->reconfiguration);
+  return entry_of(round_->bootstrap = draft_aside(now, Draft::of(*std::move(proposal))));
 }
 
 std::optional<SignedEntry> Coordinator::draft_job(LocalTime now) {
   // It is drafted once for each head, so that only one entry can be this job's.
   Job& job = jobs_.front();
   if (job.entry) return job.entry;
-  std::optional<SignedEntry> entry = job.drafter(now);
-  const std::string objection = entry ? voter_.objection_to(now, *entry) : "";
+  if (!job.drafted) {
+    job.head = log_.position();
+    if (job.given) {
+      job.drafted = around_.aside.later([log = log_, given = job.given] {
+        return Drafted{*given, Examiner::Finding::of(log, *given)};
+      });
+    } else if (std::optional<Draft> draft = job.drafter(now)) {
+      job.drafted = draft_aside(now, *std::move(draft));
+    } else {
+      return std::nullopt;
+    }
+    job.drafting_since = now;
+  }
+  std::optional<SignedEntry> entry = entry_of(job.drafted);
+  if (!entry) return std::nullopt;
+  const std::string objection =
+      objection_to_author(*entry, log_, around_.revocations, around_.date(now));
   if (!objection.empty()) throw RefusedChange(objection);
-  job.head = log_.position();
   return job.entry = std::move(entry);
 }
 
@@ -255,7 +316,7 @@ bool Coordinator::propose(LocalTime now) {
       finish(now, {kRefused, refusal.what()});
       return true;
     }
-    if (!question.entry && question.is_bootstrap) return false;
+    if (!question.entry && (question.is_bootstrap || jobs_.front().drafted)) return false;
     if (!question.entry) {
       finish(now, {kDone});
       return true;
@@ -297,11 +358,9 @@ void Coordinator::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
   }
   if (accepted && !question.entry) {
     if (!answer.entry || answer.entry->hash() != accepted->value) return;
-    try {
-      log_.check_proposal(*answer.entry);
-    } catch (const RefusedChange&) {
-      return;
-    }
+    const Later<Examiner::Finding> finding = examiner_.examine(*answer.entry);
+    if (!*finding) round.unexamined[from] = std::move(answer);
+    if (!*finding || !(*finding)->fault.empty()) return;
   }
   if (question.entry ? accepted != round.proposer.proposal()
                      : answer.box.promised != question.ballot)
@@ -322,8 +381,10 @@ void Coordinator::commit(LocalTime now) {
     if (bears_votes && entry.votes.size() < majority_of(round.voters.size()))
       entry.votes.push_back({static_cast<std::uint8_t>(voter), answer.vote, answer.candidacy});
   }
-  hooks_.commit(now, entry);
-  if (!log_.contains(entry.position())) finish(now, {kRefused, "the keepers chose what is void"});
+  const Position place = entry.position();
+  hooks_.commit(now, std::move(entry), [this, place](LocalTime at) {
+    if (!log_.contains(place)) finish(at, {kRefused, "the keepers chose what is void"});
+  });
 }
 
 std::vector<Keeper> Coordinator::awaited(LocalTime now, const Position& entry, bool is_log_stored) {

@@ -28,20 +28,32 @@ struct Outcome {
   std::string reason;
   /// The entry's index, if one was made.
   std::uint64_t index = 0;
+  /// The change's, if this server has drafted it. It does not travel.
+  std::string summary;
 
   static auto fields(auto& self) { return std::tie(self.kind, self.reason, self.index); }
 };
 
 class Coordinator {
  public:
-  /// Called with a head that a majority has just shown to be the newest. It returns the entry to
-  /// follow that, or nothing if none is wanted, or throws RefusedChange.
-  using Drafter = std::function<std::optional<SignedEntry>(LocalTime)>;
+  struct Draft {
+    /// It is run aside, with a copy of the log. It may throw RefusedChange, or AlreadySo.
+    std::function<Change(const DecisionLog&)> change;
+    std::optional<DecisionLog::Reconfiguration> reconfiguration;
+
+    static Draft of(VoterSet::Proposal proposal) {
+      return {[change = std::move(proposal.change)](const DecisionLog&) { return change; },
+              std::move(proposal.reconfiguration)};
+    }
+  };
+  /// Called with a head that a majority has just shown to be the newest. It says what is to follow
+  /// that, or nothing if no entry is wanted, or throws RefusedChange.
+  using Drafter = std::function<std::optional<Draft>(LocalTime)>;
   using Report = std::function<void(LocalTime, const Outcome&)>;
 
   struct Hooks {
-    /// Puts a certified entry into the log.
-    std::function<void(LocalTime, const SignedEntry&)> commit;
+    /// Puts a certified entry into the log, and then calls back. No job comes or goes in between.
+    std::function<void(LocalTime, SignedEntry, std::function<void(LocalTime)>)> commit;
     /// Why this source must not yet bootstrap or decide alone, or nothing.
     std::function<std::string(LocalTime)> doubt;
     /// Why the head may not be the newest, though the voters say so; or nothing.
@@ -50,17 +62,18 @@ class Coordinator {
     std::function<std::vector<Keeper>(const Position&)> awaited_edges;
   };
 
-  Coordinator(Neighbourhood& around, const DecisionLog& log, Voter& voter, Census& census,
-              VoterSet& voter_set, Hooks hooks, const SecretSeed& seed)
+  Coordinator(Neighbourhood& around, const DecisionLog& log, Examiner& examiner, Voter& voter,
+              Census& census, VoterSet& voter_set, Hooks hooks, const SecretSeed& seed)
       : around_(around),
         log_(log),
+        examiner_(examiner),
         voter_(voter),
         census_(census),
         voter_set_(voter_set),
         hooks_(std::move(hooks)),
         secrets_(seed) {}
 
-  /// `report` is called once, within `patience`.
+  /// `report` is called once, within `patience` and the time that it takes to draft.
   void submit(LocalTime now, Drafter drafter, Duration patience, Report report);
   /// For an entry that is signed already, and may follow only the head with the hash `parent`.
   void submit(LocalTime now, SignedEntry entry, const Digest& parent, Duration patience,
@@ -79,17 +92,22 @@ class Coordinator {
     sources_doubt_ = {now, why.substr(0, 1000)};
   }
 
-  /// The next entry, signed by this server.
-  SignedEntry draft(LocalTime now, Change change,
-                    std::optional<DecisionLog::Reconfiguration> reconfiguration = {});
-
   void handle_answer(LocalTime now, NodeId from, VoteAnswer answer);
   /// Call it whenever anything may have changed.
   /// Returns whether it has asked this node's own Voter, or changed the log.
   bool advance(LocalTime now, bool is_log_stored);
 
  private:
+  /// The next entry, or else why there is none.
+  struct Drafted {
+    std::optional<SignedEntry> entry;
+    Examiner::Finding finding;
+    std::string summary;
+    /// What AlreadySo has said, if the entry is only its fence.
+    std::string already_so;
+  };
   struct Job {
+    /// Empty for an entry that is signed already.
     Drafter drafter;
     Report report;
     LocalTime deadline;
@@ -101,6 +119,14 @@ class Coordinator {
     std::string objection;
     /// Since the head last moved.
     unsigned rounds_lost = 0;
+    std::shared_ptr<const SignedEntry> given;
+    /// For `head`.
+    Later<Drafted> drafted;
+    /// Set while it waits for that.
+    std::optional<LocalTime> drafting_since;
+
+    /// Gives up `report`, for one that says what was drafted too.
+    Report take_report();
   };
   struct Storing {
     Position entry;
@@ -119,6 +145,9 @@ class Coordinator {
     LocalTime retry_at = kNever;
     /// The answers of the voters that agree to the present question.
     std::map<size_t, VoteAnswer> answers;
+    /// Promises whose entries have yet to be examined.
+    std::map<NodeId, VoteAnswer> unexamined;
+    Later<Drafted> bootstrap;
   };
 
   void finish(LocalTime now, const Outcome& outcome);
@@ -131,9 +160,13 @@ class Coordinator {
   /// Each returns whether it did.
   bool ask_voters(LocalTime now);
   bool propose(LocalTime now);
-  /// Nothing while it waits for candidates.
+  /// It is signed by this server.
+  Later<Drafted> draft_aside(LocalTime now, Draft draft);
+  /// Nothing until it is done. Throws RefusedChange.
+  std::optional<SignedEntry> entry_of(const Later<Drafted>& drafted);
+  /// Nothing while it waits for candidates, or for the draft.
   std::optional<SignedEntry> draft_bootstrap(LocalTime now);
-  /// Nothing if the job wants no entry. Throws RefusedChange.
+  /// Nothing while it waits for the draft, or if the job wants no entry. Throws RefusedChange.
   std::optional<SignedEntry> draft_job(LocalTime now);
   void commit(LocalTime now);
   void ask_source_to_bootstrap(LocalTime now);
@@ -141,6 +174,7 @@ class Coordinator {
 
   Neighbourhood& around_;
   const DecisionLog& log_;
+  Examiner& examiner_;
   Voter& voter_;
   Census& census_;
   VoterSet& voter_set_;

@@ -25,6 +25,8 @@ class Courier {
   void send(LocalTime now, NodeId to, Letter kind, const Parts&... parts) {
     post(now, to, kind, encode_body(parts...));
   }
+  /// The same, for parts that are encoded already.
+  void post(LocalTime now, NodeId to, Letter kind, Bytes body);
   [[nodiscard]] bool is_sending(NodeId to, Letter kind) const { return out_.contains({to, kind}); }
   /// Whether the last such letter was given up, since the peer took no more of it.
   [[nodiscard]] bool has_failed(NodeId to, Letter kind) const {
@@ -67,7 +69,6 @@ class Courier {
     LocalTime progress_at;
   };
 
-  void post(LocalTime now, NodeId to, Letter kind, Bytes body);
   void send_slices(LocalTime now, const Key& key, Outgoing& letter, size_t most);
   [[nodiscard]] bool has_room_for(const Peer& from, Letter kind, size_t slices) const;
 

@@ -52,6 +52,8 @@ struct DeskRequest {
   std::optional<Position> made_from;
   /// For an only server, whose key may be from before it had Credentials::sources_secret.
   std::optional<SecretSeed> sources_secret;
+  /// A read may stop short of the head, since the command asks for the rest.
+  bool takes_pages = false;
   /// Whether the caller still waits. It does not travel: the socket that took the request sets it.
   /// The server signs nothing for a caller that has gone, who may have given a later command since.
   std::function<bool()> is_awaited;
@@ -67,7 +69,7 @@ struct DeskRequest {
   static auto fields(auto& self) {
     return std::tie(self.kind, self.number, self.have, self.entry, self.file, self.is_forced,
                     self.records, self.name, self.length, self.until, self.admitted, self.made_from,
-                    self.mark, self.sources_secret);
+                    self.mark, self.sources_secret, self.takes_pages);
   }
 };
 

@@ -151,7 +151,10 @@ void Gossip::review_awaited(LocalTime now) {
       if (is_server && known.is_established) ++established_servers_agreed_;
       return true;
     }
-    if (now > std::max(learned_at_, known.met_at) + kLongestWaitForProgress) return true;
+    // Entries that came in time are waited for, however long they take to check.
+    if (std::min(now, learning_since_) >
+        std::max(learned_at_, known.met_at) + kLongestWaitForProgress)
+      return true;
     awaits_server |= is_server;
     ask(now, *peer, kQuickAsk / 2);
     return false;
@@ -176,7 +179,8 @@ void Gossip::review_catching_up() {
   });
 }
 
-void Gossip::tick(LocalTime now) {
+void Gossip::tick(LocalTime now, LocalTime learning_since) {
+  learning_since_ = learning_since;
   review_awaited(now);
   review_catching_up();
   if (now < look_at_) return;

@@ -48,7 +48,8 @@ class Gossip {
   void set_word(LocalTime now, const Word& word);
   void peer_up(LocalTime now, const Peer& peer);
   void handle_message(LocalTime now, const Peer& from, ByteView message);
-  void tick(LocalTime now);
+  /// `learning_since` is when the node began to check the entries that it has in hand.
+  void tick(LocalTime now, LocalTime learning_since = kNever);
 
   /// Call it whenever `peer` asks for the feed.
   bool may_feed(LocalTime now, const Peer& peer);
@@ -119,6 +120,7 @@ class Gossip {
   /// When this node last learned what an operator has signed. Only a signature can put off a
   /// source's lead, never a peer's word.
   LocalTime learned_at_ = kLongAgo;
+  LocalTime learning_since_ = kNever;
   LocalTime look_at_ = kLongAgo;
   LocalTime servers_word_at_ = kLongAgo;
 

@@ -28,52 +28,77 @@ bool LogExchange::send_entries(LocalTime now, NodeId to, const Position& theirs,
                                bool is_whole) {
   const std::span<const SignedEntry> lacking = log_.entries_after(theirs);
   const bool may_leave_out = !is_whole && lacking.size() < log_.entries().size();
-  Entries letter;
+  size_t count = 0;
+  bool leaves_out = false;
   size_t bytes = 0;
   for (const SignedEntry& entry : lacking) {
+    ++count;
     if (may_leave_out && entry.change.size() > kMostPushed) {
       const Digest change = entry.read_header().change;
       if (&entry == &lacking.back() && !swarm_.holds(change) && !swarm_.is_fetching(now))
         swarm_.hold(entry.change, change);
-      if (swarm_.holds(change)) {
-        letter.entries.push_back(
-            {entry.header, {}, entry.author, entry.signature, entry.ballot, entry.votes});
-        letter.left_out = static_cast<std::uint32_t>(entry.change.size());
-        break;
-      }
+      leaves_out = swarm_.holds(change);
+      if (leaves_out) break;
     }
     bytes += entry.header.size() + entry.change.size();
     if (bytes > room) return false;
-    letter.entries.push_back(entry);
   }
-  around_.courier.send(now, to, Letter::kEntries, letter);
+  // The copy of the log keeps the entries alive.
+  const auto write = [log = log_, sent = lacking.first(count), leaves_out] {
+    Entries letter{{sent.begin(), sent.end() - (leaves_out ? 1 : 0)}};
+    if (leaves_out) {
+      const SignedEntry& last = sent.back();
+      letter.entries.push_back(
+          {last.header, {}, last.author, last.signature, last.ballot, last.votes});
+      letter.left_out = static_cast<std::uint32_t>(last.change.size());
+    }
+    return encode_body(letter);
+  };
+  const auto post = [this, to](LocalTime at, Bytes letter) {
+    peers_[to].awaits_entries = false;
+    around_.courier.post(at, to, Letter::kEntries, std::move(letter));
+  };
+  peers_[to].awaits_entries = true;
+  if (bytes > kMostPushedToEmpty) {
+    around_.aside.run(now, write, post);
+  } else {
+    post(now, write());
+  }
   return true;
 }
 
 void LogExchange::take_entries(LocalTime now, NodeId from, ByteView body) {
-  auto [entries, left_out] = decode_body<Entries>(body).value_or(Entries{});
-  if (entries.empty()) return;
-  SignedEntry& last = entries.back();
+  Entries letter = decode_body<Entries>(body).value_or(Entries{});
+  if (letter.entries.empty()) return;
+  SignedEntry& last = letter.entries.back();
+  SignedEntry unfinished = letter.left_out > 0 ? last : SignedEntry{};
   if (const auto& voted_for = voter_.accepted(); voted_for && voted_for->header == last.header)
     last.change = voted_for->change;
-  take_(now, entries);
-  const EntryHeader header = last.read_header();
-  if (left_out == 0 || left_out > DecisionLog::kMostBytes || last.header == awaited_.header ||
+  take_(now, std::move(letter.entries),
+        [this, from, unfinished, length = letter.left_out, before = log_.position()](LocalTime at) {
+          if (length > 0) fetch_change(at, from, unfinished, length);
+          if (log_.position() != before) asked_at_ = peers_[from].asked_at = kLongAgo;
+        });
+}
+
+void LogExchange::fetch_change(LocalTime now, NodeId from, SignedEntry entry, size_t length) {
+  const EntryHeader header = entry.read_header();
+  if (length > DecisionLog::kMostBytes || entry.header == awaited_.header ||
       header.place.hash != log_.position().hash ||
-      !last.is_certified(log_.keepers(), around_.links.credentials())) {
+      !entry.is_certified(log_.keepers(), around_.links.credentials())) {
     return;
   }
-  awaited_ = std::move(last);
-  swarm_.fetch(now, header.change, left_out, from);
+  awaited_ = std::move(entry);
+  swarm_.fetch(now, header.change, length, from);
 }
 
 bool LogExchange::handle_message(LocalTime now, const Peer& from, ByteView message) {
   const Bytes* change =
       from.role() == Role::kEdge ? nullptr : swarm_.handle_message(now, from.id, message);
   if (change == nullptr) return false;
-  SignedEntry entry = awaited_;
-  entry.change = *change;
-  take_(now, {&entry, 1});
+  std::vector entries{awaited_};
+  entries.front().change = *change;
+  take_(now, std::move(entries), {});
   return true;
 }
 
@@ -115,15 +140,16 @@ void LogExchange::handle_letter(LocalTime now, const Peer& from, Letter kind, By
   const bool is_from_edge = from.role() == Role::kEdge;
   if (kind == Letter::kAskEntries && !is_from_edge) {
     const auto asked = decode_body<std::tuple<Position, bool>>(body);
-    if (!asked || around_.courier.is_sending(from.id, Letter::kEntries)) return;
+    if (!asked || peers_[from.id].awaits_entries ||
+        around_.courier.is_sending(from.id, Letter::kEntries))
+      return;
     const auto& [theirs, is_whole] = *asked;
     send_entries(now, from.id, theirs, DecisionLog::kMostBytes, is_whole);
   } else if (kind == Letter::kEntries && !is_from_edge) {
-    const Position before = log_.position();
     take_entries(now, from.id, body);
-    if (log_.position() != before) asked_at_ = peers_[from.id].asked_at = kLongAgo;
   } else if (kind == Letter::kAskView && is_from_edge) {
-    if (const auto question = decode_body<ViewQuestion>(body)) send_view(now, from, *question);
+    if (auto question = decode_body<ViewQuestion>(body))
+      answer_edge(now, from, *std::move(question));
   } else if (kind == Letter::kProofOfLog) {
     take_proof(body);
   }
@@ -164,20 +190,38 @@ bool LogExchange::awaits_proof(LocalTime now) {
   return awaits;
 }
 
-void LogExchange::send_view(LocalTime now, const Peer& edge, const ViewQuestion& question) {
+void LogExchange::answer_edge(LocalTime now, const Peer& edge, ViewQuestion question) {
   if (log_.entries().empty()) return;
-  if (std::exchange(views_of_, log_.position()) != log_.position()) {
-    views_.emplace(log_.facts());
-    proof_ = log_.proof_of_head();
+  if (views_ && views_->log.position() == log_.position()) {
+    if (views_->views) return send_view(now, edge, question, *views_);
+    views_->questions[edge.id] = std::move(question);
+    return;
   }
-  View view{.outline = views_->outline_for(key_name(edge.name())),
-            .is_other_branch = !log_.contains(question.head)};
-  const auto held = std::ranges::find(proof_, question.charter, &SignedEntry::hash);
-  view.follows_charter = held != proof_.end() && std::next(held) != proof_.end();
-  view.proof.assign(view.follows_charter ? std::next(held) : proof_.begin(), proof_.end());
+  std::shared_ptr<HeadsViews> former =
+      std::exchange(views_, std::make_shared<HeadsViews>(HeadsViews{log_, log_.proof_of_head()}));
+  views_->questions[edge.id] = std::move(question);
+  const auto answer = [this, head = views_](LocalTime at, Views views) {
+    head->views = std::move(views);
+    for (const auto& [id, asked] : std::exchange(head->questions, {})) {
+      if (const Peer* peer = around_.links.find(id)) send_view(at, *peer, asked, *head);
+    }
+  };
+  around_.aside.run(now, [log = log_] { return Views(log.facts()); }, answer);
+  around_.aside.drop(std::move(former));
+}
+
+void LogExchange::send_view(LocalTime now, const Peer& edge, const ViewQuestion& question,
+                            const HeadsViews& head) {
+  const Views& views = head.views.value();
+  const std::vector<SignedEntry>& proof = head.proof;
+  View view{.outline = views.outline_for(key_name(edge.name())),
+            .is_other_branch = !head.log.contains(question.head)};
+  const auto held = std::ranges::find(proof, question.charter, &SignedEntry::hash);
+  view.follows_charter = held != proof.end() && std::next(held) != proof.end();
+  view.proof.assign(view.follows_charter ? std::next(held) : proof.begin(), proof.end());
   std::set<std::uint64_t> known(question.pieces.begin(), question.pieces.end());
   for (const Digest& name : view.outline.pieces()) {
-    if (known.insert(short_name(name)).second) view.pieces.push_back({views_->piece(name)});
+    if (known.insert(short_name(name)).second) view.pieces.push_back({views.piece(name)});
   }
   around_.courier.send(now, edge.id, Letter::kView, view);
 }

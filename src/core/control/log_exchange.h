@@ -15,9 +15,11 @@ namespace lockstep {
 
 class LogExchange {
  public:
-  /// `take` is given entries that have come.
-  LogExchange(Neighbourhood& around, const DecisionLog& log, const Voter& voter,
-              std::function<void(LocalTime, std::span<const SignedEntry>)> take)
+  /// It is given entries that have come, and calls back once the log has what it will of them.
+  using Take =
+      std::function<void(LocalTime, std::vector<SignedEntry>, std::function<void(LocalTime)>)>;
+
+  LogExchange(Neighbourhood& around, const DecisionLog& log, const Voter& voter, Take take)
       : around_(around), log_(log), voter_(voter), take_(std::move(take)), swarm_(around) {}
 
   /// After the peer's word or this log has changed.
@@ -45,18 +47,32 @@ class LogExchange {
     /// An edge's.
     LocalTime ahead_since = kNever;
     RateLimit letters{100ms, 32};
+    /// A long letter for it is being put together.
+    bool awaits_entries = false;
+  };
+  /// What edges are told at one head.
+  struct HeadsViews {
+    DecisionLog log;
+    std::vector<SignedEntry> proof;
+    /// Nothing until they are worked out.
+    std::optional<Views> views;
+    /// What edges have asked meanwhile.
+    std::map<NodeId, ViewQuestion> questions;
   };
 
   /// Sends the entries after `theirs`, unless they take more than `room`. Returns whether it did.
   bool send_entries(LocalTime now, NodeId to, const Position& theirs, size_t room, bool is_whole);
   void take_entries(LocalTime now, NodeId from, ByteView body);
-  void send_view(LocalTime now, const Peer& edge, const ViewQuestion& question);
+  void fetch_change(LocalTime now, NodeId from, SignedEntry entry, size_t length);
+  void answer_edge(LocalTime now, const Peer& edge, ViewQuestion question);
+  void send_view(LocalTime now, const Peer& edge, const ViewQuestion& question,
+                 const HeadsViews& head);
   void take_proof(ByteView body);
 
   Neighbourhood& around_;
   const DecisionLog& log_;
   const Voter& voter_;
-  std::function<void(LocalTime, std::span<const SignedEntry>)> take_;
+  Take take_;
   Swarm swarm_;
   /// The entry whose change that last fetched.
   SignedEntry awaited_;
@@ -65,9 +81,7 @@ class LogExchange {
   NodeId asked_{};
   LocalTime asked_at_ = kLongAgo;
   /// Made when an edge first asks about a head.
-  std::optional<Views> views_;
-  std::vector<SignedEntry> proof_;
-  Position views_of_;
+  std::shared_ptr<HeadsViews> views_;
   std::vector<SignedEntry> shown_;
   Position shown_head_;
   /// The first entry of a proof by which a person has signed something.

@@ -3,6 +3,7 @@
 // What the parts of a Control share: the ways to its peers, and what is known of them.
 
 #include "core/base/host_name.h"
+#include "core/control/aside.h"
 #include "core/control/courier.h"
 #include "core/control/gossip.h"
 #include "core/control/rights_file.h"
@@ -42,6 +43,7 @@ struct Neighbourhood {
   const RevocationSet& revocations;
   const ControlHooks& hooks;
   EventSink& events;
+  Aside& aside;
   /// This host's own, at `date_at`.
   UtcTime host_date{};
   LocalTime date_at{};

@@ -36,6 +36,11 @@ void OwnView::restore(ByteView saved) {
   if (view && position_.index == 0) adopt(*std::move(view));
 }
 
+DecisionLog::Merged StoredLog::merge_into(DecisionLog& log) const {
+  if (log.entries().empty() && log.authority() == authority) log.resume(entries, implied);
+  return log.merge(entries);
+}
+
 FactMap View::facts() const {
   FactMap facts;
   for (const Piece& piece : pieces)

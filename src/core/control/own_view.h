@@ -8,6 +8,7 @@
 
 #include "core/control/neighbourhood.h"
 #include "core/control/views.h"
+#include "core/log/log.h"
 
 namespace lockstep {
 
@@ -82,11 +83,15 @@ struct StoredLog {
   /// And the source that left it with this edge.
   std::optional<SealedLog> copy;
   std::string copy_of;
+  /// One for each entry, so that a start need not check those again. A log from 0.5.0 has none.
+  std::vector<ImpliedEdits> implied;
 
+  DecisionLog::Merged merge_into(DecisionLog& log) const;
   /// An empty one if it is damaged.
   static StoredLog read(ByteView saved) { return unpack<StoredLog>(saved).value_or(StoredLog{}); }
   static auto fields(auto& self) {
-    return std::tie(self.set, self.authority, self.entries, self.view, self.copy, self.copy_of);
+    return std::tie(self.set, self.authority, self.entries, self.view, self.copy, self.copy_of,
+                    self.implied);
   }
 };
 

@@ -47,8 +47,11 @@ struct Machine {
 
 class ChangingSet : public MemberSet {
  public:
-  explicit ChangingSet(std::uint64_t seed)
-      : MemberSet(seed), random_(~seed), revokes_with_keep_(seed % 2 == 0) {
+  explicit ChangingSet(std::uint64_t seed, Duration longest_work = {})
+      : MemberSet(seed),
+        longest_work_(longest_work),
+        random_(~seed),
+        revokes_with_keep_(seed % 2 == 0) {
     network.one_way = 1ms * (5 + random_.below(190));
     network.loss = random_.between(0, 0.07);
     admit(Role::kSource);
@@ -221,6 +224,7 @@ class ChangingSet : public MemberSet {
     if (machine.is_unreadable) node.control.note_unread(Unread::kLog);
     if (machine.disk.mark) node.control.note_mark(*machine.disk.mark);
     read_files(machine);
+    if (longest_work_ > 0ns) node.work_slowly(0ms, longest_work_);
     for (Machine& one : machines_) {
       if (!one.node) continue;
       one.node->dialling.clear();
@@ -373,6 +377,7 @@ class ChangingSet : public MemberSet {
     if (!server.node) start(server);
   }
 
+  Duration longest_work_;
   Random random_;
   /// Or else the owner revokes a key before admitting the next.
   bool revokes_with_keep_;
@@ -431,6 +436,14 @@ TEST_P(RandomKeepers, EveryDoneStandsAndAHealedSetTakesACommand) {
   RecordProperty("refused", set.count(kRefused));
   RecordProperty("unknown", set.count(kUnknown));
   RecordProperty("waits_for_spares", set.waits_for_spares);
+}
+
+TEST_P(RandomKeepers, ThatHoldsWhenServersWorkSlowlyAside) {
+  const int more = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  const int seed = GetParam() + (100 * more);
+  SCOPED_TRACE(seed);
+  ChangingSet set(seed, seed % 2 == 0 ? 20ms : 500ms);
+  play_and_check(set);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomKeepers, testing::Range(0, 100));

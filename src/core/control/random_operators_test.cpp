@@ -138,6 +138,17 @@ TEST_P(RandomOperators, RightsOfCommandsLieOverThePlans) {
   RecordProperty("overlaid", static_cast<int>(world.overlaid));
 }
 
+TEST_P(RandomOperators, ServersThatWorkSlowlyAsideLoseNothing) {
+  const int seed = shuffled(std::get<0>(GetParam()));
+  SCOPED_TRACE(seed);
+  World world(seed, std::get<1>(GetParam()));
+  for (Member& member : world.members) member.work_slowly(0ms, seed % 2 == 0 ? 20ms : 500ms);
+  for (int round = 0; round < 3 && !HasFailure(); ++round) {
+    world.play_round();
+    world.check();
+  }
+}
+
 TEST(AnEdge, KeepsItsViewBesideAnEmptiedSourceThatHasOnlySwappedItsFirstEntry) {
   WorldWithPlans world(9'899'231, 3);
   for (int round = 0; round < 2; ++round) {

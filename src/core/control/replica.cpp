@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/control/already_so.h"
 #include "core/control/control_order.h"
-#include "core/control/file_review.h"
-#include "core/control/old_records.h"
 #include "core/control/rules.h"
 
 namespace lockstep {
@@ -22,10 +19,13 @@ constexpr Duration kLongestVote = 5s;
 constexpr Duration kWaitForSources = 1s;
 /// For so long after a read, a server keeps links to the keepers, which show that it is current.
 constexpr Duration kReaderStays = 10min;
+/// Of a command's read. It takes a turn some milliseconds to copy.
+constexpr size_t kPageBytes = 4'000'000;
+constexpr size_t kMostWaiting = 256;
 constexpr std::string_view kUnread =
     "{} cannot read its state folder, which may hold a change that was confirmed. Its log says why";
 
-std::optional<SignedEntry> no_entry(LocalTime /*now*/) { return std::nullopt; }
+std::optional<Coordinator::Draft> no_entry(LocalTime /*now*/) { return std::nullopt; }
 void ignore(LocalTime /*now*/, const Outcome& /*outcome*/) {}
 
 std::string unheard_text(const std::string& own, std::span<const Keeper> unheard) {
@@ -48,19 +48,41 @@ std::string later_entry_in(std::span<const SignedEntry> proof, const DecisionLog
       proof.back().position().index);
 }
 
-/// Leaves of a former generation's entries those that `first`, of the new one, was made without.
-void strike_renewed(std::vector<SignedEntry>& former, const SignedEntry& first) {
-  const std::optional<Position> head = unpack<Change>(first.change).value_or(Change{}).renews;
-  std::erase_if(former,
-                [&](const SignedEntry& entry) { return !head || entry.position() <= *head; });
-}
-
 /// Whether the set's first keepers are followed by no decision but a command's `own`.
 bool is_just_begun(const DecisionLog& log, std::uint64_t own) {
-  const auto first = std::ranges::find_if(
-      log.entries(), [](const SignedEntry& entry) { return entry.position().has_keepers; });
-  return first != log.entries().end() && log.position().generation == 0 &&
-         first->position().decisions + own == log.position().decisions;
+  return !log.keepers().empty() && log.position().generation == 0 &&
+         log.first_with_keepers().decisions + own == log.position().decisions;
+}
+
+/// As many of them as fit, and at least one.
+std::span<const SignedEntry> first_page(std::span<const SignedEntry> entries) {
+  size_t bytes = 0;
+  const auto is_beyond = [&](const SignedEntry& entry) {
+    return std::exchange(bytes, bytes + entry.header.size() + entry.change.size()) > kPageBytes;
+  };
+  return {entries.begin(), std::ranges::find_if(entries, is_beyond)};
+}
+
+/// A control, or a match's new end, that the source with the key `own` is to sign.
+Change change_for(const DeskRequest& request, const FactMap& facts, const Credentials& own,
+                  UtcTime date) {
+  Change change;
+  std::vector<std::string> feeds{request.name};
+  if (request.kind != Asked::kControl) {
+    change = request.move_end(facts, date);
+    feeds = facts.get<MatchFact>(fact::key(fact::kMatch, request.name)).value().feeds;
+  } else {
+    if (request.name.empty()) feeds = own.published_feeds();
+    change = change_of_control(facts, request, date, std::string(key_name(own.certificate.name)),
+                               own.published_feeds());
+  }
+  for (const std::string& feed : feeds) {
+    const std::optional<Credentials> key = own.for_feed(feed);
+    if (!key) continue;
+    change.feeds.push_back(key->certificate);
+    change.feeds.back().name = key_name(own.certificate.name);
+  }
+  return change;
 }
 
 bool hears_only_of_log(const Neighbourhood& around, LocalTime now) {
@@ -73,19 +95,23 @@ bool hears_only_of_log(const Neighbourhood& around, LocalTime now) {
 }  // namespace
 
 Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
-                 std::function<void(LocalTime, std::span<const SignedEntry>)> note_change)
+                 std::function<void(LocalTime)> note_change)
     : around_(around),
       saving_(saving),
       note_change_(std::move(note_change)),
-      log_(around.links.credentials(), rules_of_decisions()),
-      voter_(around, log_, saving, keyed_digest(seed, bytes_of("voting key"))),
+      secrets_(keyed_digest(seed, bytes_of("documents"))),
+      revision_{{around.links.credentials(), rules_of_decisions()},
+                around.own().role == Role::kSource},
+      voter_(around, log_, examiner_, saving, keyed_digest(seed, bytes_of("voting key"))),
       census_(around, log_, voter_),
       exchange_(around, log_, voter_, std::bind_front(&Replica::take, this)),
       copies_(around, log_, voter_),
       voter_set_(around, log_, voter_, census_),
       coordinator_(
-          around, log_, voter_, census_, voter_set_,
-          {[this](LocalTime now, const SignedEntry& entry) { take(now, {&entry, 1}); },
+          around, log_, examiner_, voter_, census_, voter_set_,
+          {[this](LocalTime now, SignedEntry entry, Step then) {
+             take(now, {std::move(entry)}, std::move(then));
+           },
            std::bind_front(&Replica::doubt, this), std::bind_front(&Replica::doubt_of_head, this),
            [this](const Position& entry) {
              const bool is_only = log_.is_kept_here_alone() && !census_.has_witness();
@@ -94,7 +120,7 @@ Replica::Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
           keyed_digest(seed, bytes_of("ballots"))) {}
 
 bool Replica::has_lost_rights() const {
-  if (unread == Unread::kLog && log_.keepers().empty() && around_.gossip.caught_up_with().empty())
+  if (unread_ == Unread::kLog && log_.keepers().empty() && around_.gossip.caught_up_with().empty())
     return true;
   if (log_.facts().contains(fact::kStamp) || !exchange_.knows_of_other_rights()) return false;
   // A server that this relay was once level with has had them since, so they are a set's first and
@@ -123,74 +149,88 @@ void Replica::note_proof() {
   if (!mark.servers.empty()) census_.note_mark(mark);
 }
 
-void Replica::note_log(LocalTime now, const Position& before) {
-  vote_open_since_ = kNever;
-  voter_.note_log(before);
-  census_.note_log(now, before);
-  saving_.note_change();
+void Replica::note_unread(Unread unread) {
+  unread_once_restored_ = unread;
+  unread_ = std::max(unread_, unread);
 }
 
-void Replica::restore(LocalTime now, ByteView log, ByteView votes,
+void Replica::restore(LocalTime now, Bytes log, Bytes votes,
                       std::vector<ControlRecord> old_records) {
   if (!old_records.empty()) old_records_ = std::move(old_records);
-  take(now, StoredLog::read(log).entries);
-  // The disk may be another than the one that has the rest.
-  if (!log_.entries().empty()) saving_.note_change();
-  voter_.restore(votes);
-  census_.note_restored();
-  census_.merge_lists();
-  add_documents(now);
+  ++restores_;
+  revise(now, {.stored = std::move(log)}, [this, votes = std::move(votes)](LocalTime /*at*/) {
+    if (--restores_ == 0) unread_ = unread_once_restored_;
+    // The disk may be another than the one that has the rest.
+    if (!log_.entries().empty()) saving_.note_change();
+    voter_.restore(votes);
+    census_.note_restored();
+    census_.merge_lists();
+  });
 }
 
-void Replica::take(LocalTime now, std::span<const SignedEntry> entries) {
-  const Position before = log_.position();
-  DecisionLog::Merged merged = log_.merge(entries);
-  if (merged.added == 0) return;
-  if (log_.position().generation != before.generation)
-    strike_renewed(merged.lost, log_.entries().front());
-  note_log(now, before);
-  // The documents come first, so that no node obeys a fork that lacks them.
-  add_documents(now);
-  // An edge should have the copy of an entry before it obeys that.
-  if (voter_.has_forgotten_nothing()) leave_copies(now);
-  note_change_(now, merged.lost);
-  for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
+void Replica::take(LocalTime now, std::vector<SignedEntry> entries, Step then) {
+  if (!entries.empty() && !log_.contains(entries.back().position()))
+    return revise(now, {.entries = std::move(entries)}, std::move(then));
+  if (then) then(now);
 }
 
-std::optional<Change> Replica::change_by_file() const {
-  if (standing_.kind == FileStanding::Kind::kSuccessor) return change_of_file(log_, file_, false);
-  if (!has_filed_seal_ || log_.facts().contains(fact::kSeal)) return std::nullopt;
-  // The edges' files are sealed with it, whatever becomes of the rights beside it.
-  return Change{.summary = "the plan's secret for sealed feeds is taken",
-                .document = pack(FiledDocument{.file = file_, .gives_only_seal = true})};
-}
-
-void Replica::add_documents(LocalTime now) {
-  const Position before = log_.position();
-  const auto add = [&](const Change& change) {
-    try {
-      const SignedEntry entry = coordinator_.draft(now, change);
-      if (voter_.objection_to(now, entry).empty()) log_.merge({&entry, 1});
-    } catch (const RefusedChange&) {
-      // The log has them already.
-      return;
-    }
-  };
-  if (log_.keepers().empty() && !old_records_.empty()) {
-    add({.summary = "what was stored before the log is adopted",
-         .document = pack(FiledDocument{.old_records = old_records_})});
+void Replica::revise(LocalTime now, Revision::News news, Step then) {
+  if (is_revising()) {
+    waiting_.emplace_back([this, news = std::move(news), then](LocalTime at) mutable {
+      revise(at, std::move(news), then);
+    });
+    return;
   }
-  if (filed_) standing_ = standing_of_proposal(*filed_, log_.facts(), log_.entries());
-  if (const auto change = log_.keepers().empty() ? change_by_file() : std::nullopt) {
-    add(*change);
-    standing_ = standing_of_proposal(*filed_, log_.facts(), log_.entries());
+  Revision last = revision_;
+  if (!news.entries.empty()) last.log = examiner_.log_for(news.entries.back());
+  std::optional<Revision::Adopter> adopter;
+  if (log_.keepers().empty()) {
+    adopter = {around_.links.credentials(), around_.date(now), secrets_.next(), around_.revocations,
+               old_records_};
   }
-  if (log_.position() == before) return;
-  note_log(now, before);
-  note_change_(now, {});
+  revising_since_ = now;
+  around_.aside.run(
+      now,
+      [last = std::move(last), news = std::move(news), adopter = std::move(adopter)] {
+        return last.with(news, adopter);
+      },
+      [this, then = std::move(then)](LocalTime at, Revision next) {
+        revising_since_ = kNever;
+        take_up(at, std::move(next));
+        if (then) then(at);
+        resume(at);
+      });
 }
 
-std::string Replica::complaint_about(const FileStanding& standing) const {
+void Replica::take_up(LocalTime now, Revision next) {
+  auto former = std::make_shared<Revision>(std::exchange(revision_, std::move(next)));
+  const Position before = former->log.position();
+  if (revision_.filed != former->filed) census_.note_filed_plan(revision_.filed->servers);
+  if (log_.position() != before) {
+    vote_open_since_ = kNever;
+    voter_.note_log(before);
+    census_.note_log(now, before, revision_.planned_servers);
+    saving_.note_change();
+    // An edge should have the copy of an entry before it obeys that.
+    if (voter_.has_forgotten_nothing()) leave_copies(now);
+    note_change_(now);
+    for (const Peer* peer : around_.live_servers(now)) exchange_.review(now, *peer);
+  }
+  around_.aside.drop(std::move(former));
+}
+
+void Replica::resume(LocalTime now) {
+  // Votes go first, or a run of letters that bring nothing could keep them waiting.
+  if (!waiting_.empty()) advance(now);
+  while (!is_revising() && !waiting_.empty()) {
+    const Step step = std::move(waiting_.front());
+    waiting_.pop_front();
+    step(now);
+  }
+}
+
+std::string Replica::complaint_about_file() const {
+  const FileStanding& standing = *revision_.standing;
   if (standing.kind == FileStanding::Kind::kOvertaken) {
     return fmt::format(
         "the rights in force are kept. The file's are from an earlier run of the plan, and would "
@@ -204,7 +244,7 @@ std::string Replica::complaint_about(const FileStanding& standing) const {
         "them:\n{}If that is meant, hand the file over with `lockstep rights --force`",
         standing.changes);
   }
-  const std::optional<Certificate>& signer = file_.signer();
+  const std::optional<Certificate>& signer = revision_.filed->file.signer();
   if (standing.kind == FileStanding::Kind::kSuccessor && signer &&
       around_.revocations.covers(signer->name, signer->issued)) {
     return fmt::format("the file's rights are refused, since the key of {} is revoked",
@@ -213,34 +253,30 @@ std::string Replica::complaint_about(const FileStanding& standing) const {
   return {};
 }
 
-std::string Replica::file(LocalTime now, RightsFile file) {
-  file_ = std::move(file);
-  filed_ = file_.read();
-  const FactMap facts = filed_ ? filed_->facts() : FactMap{};
-  census_.note_filed_plan(facts);
-  has_filed_seal_ = facts.contains(fact::kSeal);
-  standing_ = {FileStanding::Kind::kNothingNew};
-  add_documents(now);
-  complaint_ = complaint_about(standing_);
-  if (!complaint_.empty()) around_.events.report({Severity::kError, "control_refused", complaint_});
-  return complaint_;
+void Replica::file(LocalTime now, RightsFile file, std::function<void(const std::string&)> reply) {
+  revise(now, {.file = std::move(file)}, [this, reply = std::move(reply)](LocalTime /*at*/) {
+    complaint_ = complaint_about_file();
+    if (!complaint_.empty())
+      around_.events.report({Severity::kError, "control_refused", complaint_});
+    reply(complaint_);
+  });
 }
 
 void Replica::propose_file(LocalTime now) {
+  const FileStanding::Kind standing = revision_.standing->kind;
   // A later plan that another host has brought is no fault of this one's file.
-  if (standing_.kind == FileStanding::Kind::kUnforeseen && complaint_.empty()) {
-    complaint_ = complaint_about(standing_);
+  if (standing == FileStanding::Kind::kUnforeseen && complaint_.empty()) {
+    complaint_ = complaint_about_file();
     around_.events.report({Severity::kError, "control_refused", complaint_});
   }
-  const bool has_table =
-      standing_.kind == FileStanding::Kind::kSuccessor && !log_.keepers().empty();
-  const bool has_seal_to_give = has_filed_seal_ && !log_.facts().contains(fact::kSeal);
-  const bool has_news = has_table ? complaint_about(standing_).empty() : has_seal_to_give;
+  const bool has_table = standing == FileStanding::Kind::kSuccessor && !log_.keepers().empty();
+  const bool has_seal_to_give = revision_.filed->has_seal && !log_.facts().contains(fact::kSeal);
+  const bool has_news = has_table ? complaint_about_file().empty() : has_seal_to_give;
   if (!has_news || !coordinator_.is_idle() || !own_changes_.allow(now)) return;
-  if (log_.keepers().empty()) return add_documents(now);
-  const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
-    const std::optional<Change> change = change_by_file();
-    return change ? std::optional(coordinator_.draft(at, *change)) : std::nullopt;
+  if (log_.keepers().empty()) return revise(now, {}, {});
+  const auto draft = [this](LocalTime /*at*/) -> std::optional<Coordinator::Draft> {
+    if (!revision_.has_news_in_file()) return std::nullopt;
+    return {{[head = revision_](const DecisionLog& /*log*/) { return head.change_by_file(); }}};
   };
   coordinator_.submit(now, draft, 3s, [this](LocalTime /*at*/, const Outcome& outcome) {
     const std::string complaint = "the file's rights are not in force yet: " + outcome.reason;
@@ -273,7 +309,7 @@ std::vector<Keeper> Replica::awaited_hosts(LocalTime now) const {
 }
 
 std::string Replica::doubt_of_vote(LocalTime now) const {
-  if (unread != Unread::kNothing) return fmt::format(kUnread, around_.own().name);
+  if (unread_ != Unread::kNothing) return fmt::format(kUnread, around_.own().name);
   return log_.is_kept_here_alone() ? doubt_of_lone_log(now) : "";
 }
 
@@ -301,7 +337,7 @@ std::string Replica::doubt_of_head(LocalTime now) {
 std::string Replica::doubt(LocalTime now) const {
   if (started_at_ == kNever || now < started_at_ + kFirstLinks)
     return "this source has just started";
-  if (unread != Unread::kNothing) return doubt_of_vote(now);
+  if (unread_ != Unread::kNothing) return doubt_of_vote(now);
   const bool bootstraps = voter_set_.needs_bootstrap(now);
   for (const Peer* peer : around_.live_servers(now)) {
     if (bootstraps &&
@@ -329,30 +365,23 @@ std::string Replica::doubt(LocalTime now) const {
          "file, or run `lockstep keepers --renew`";
 }
 
-Change Replica::change_for(LocalTime now, const DeskRequest& request) const {
-  const Credentials& own = around_.links.credentials();
-  const UtcTime date = around_.date(now);
-  Change change;
-  std::vector<std::string> feeds{request.name};
-  if (request.kind != Asked::kControl) {
-    change = request.move_end(log_.facts(), date);
-    feeds = log_.facts().get<MatchFact>(fact::key(fact::kMatch, request.name)).value().feeds;
-  } else {
-    if (request.name.empty()) feeds = own.published_feeds();
-    change = change_of_control(log_.facts(), request, date,
-                               std::string(key_name(own.certificate.name)), own.published_feeds());
-  }
-  for (const std::string& feed : feeds) {
-    const std::optional<Credentials> key = own.for_feed(feed);
-    if (!key) continue;
-    change.feeds.push_back(key->certificate);
-    change.feeds.back().name = key_name(own.certificate.name);
-  }
-  return change;
+Coordinator::Draft Replica::draft_for(LocalTime now, const DeskRequest& request) const {
+  DeskRequest own = request;
+  // It holds the caller's socket, which stays with this thread.
+  own.is_awaited = nullptr;
+  return {[own = std::move(own), key = around_.links.credentials(),
+           date = around_.date(now)](const DecisionLog& log) {
+    if (own.kind != Asked::kFile) return change_for(own, log.facts(), key, date);
+    Change change = change_of_file(log, own.file, own.is_forced);
+    if (is_in_force(own.file, log.facts())) change.document.clear();
+    return change;
+  }};
 }
 
 DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) const {
-  const std::span<const SignedEntry> lacking = log_.entries_after(request.have);
+  std::span<const SignedEntry> lacking = log_.entries_after(request.have);
+  // A part of another branch would not replace the command's own.
+  if (request.takes_pages && log_.contains(request.have)) lacking = first_page(lacking);
   DeskAnswer answer{.outcome = {Outcome::Kind::kDone},
                     .date = around_.date(now),
                     .entries = {lacking.begin(), lacking.end()},
@@ -435,45 +464,39 @@ void Replica::propose(LocalTime now, DeskRequest request, Duration patience,
     return report(now, {Outcome::Kind::kOvertaken, "another change came first"});
   if (request.made_from && !request.is_forced && !log_.keepers().empty())
     return coordinator_.submit(now, std::move(entry), request.made_from->hash, patience, report);
-  take(now, {&entry, 1});
-  if (!log_.contains(place))
-    return report(now, {Outcome::Kind::kRefused, "the server has a later generation"});
-  coordinator_.await_storing(now, place, patience, report);
+  take(now, {std::move(entry)}, [=, this](LocalTime at) {
+    if (!log_.contains(place))
+      return report(at, {Outcome::Kind::kRefused, "the server has a later generation"});
+    coordinator_.await_storing(at, place, patience, report);
+  });
 }
 
 void Replica::sign_for(LocalTime now, const DeskRequest& request, Duration patience,
                        const DeskReply& reply) {
-  const auto answer = std::make_shared<DeskAnswer>();
-  const auto draft = [=, this](LocalTime at) -> std::optional<SignedEntry> {
+  const auto draft = [=, this](LocalTime at) {
     if (request.is_awaited && !request.is_awaited()) throw RefusedChange("its caller has gone");
-    const bool is_file = request.kind == Asked::kFile;
-    try {
-      Change change =
-          is_file ? change_of_file(log_, request.file, request.is_forced) : change_for(at, request);
-      answer->summary = change.summary;
-      answer->outcome.reason.clear();
-      if (is_file && is_in_force(request.file, log_.facts())) change.document.clear();
-      return coordinator_.draft(at, change);
-    } catch (const AlreadySo& refusal) {
-      answer->summary.clear();
-      answer->outcome.kind = Outcome::Kind::kRefused;
-      answer->outcome.reason = refusal.what();
-      return coordinator_.draft(at, refusal.fence());
-    }
+    return draft_for(at, request);
   };
-  coordinator_.submit(now, draft, patience, [reply, answer](LocalTime at, const Outcome& outcome) {
-    if (outcome.kind != Outcome::Kind::kDone || answer->outcome.reason.empty())
-      answer->outcome = outcome;
-    reply(at, *answer);
+  coordinator_.submit(now, draft, patience, [reply](LocalTime at, const Outcome& outcome) {
+    reply(at, {.outcome = outcome, .summary = outcome.summary});
   });
 }
 
 void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply) {
+  if (is_revising()) {
+    if (waiting_.size() >= kMostWaiting)
+      return reply(now, {.outcome = {Outcome::Kind::kRefused, "too many changes are waiting"}});
+    waiting_.emplace_back([=, this, request = std::move(request)](LocalTime at) {
+      serve(at, request, patience, reply);
+    });
+    return;
+  }
   reply = with_news(std::move(reply));
   const auto report = [reply](LocalTime at, const Outcome& outcome) {
     reply(at, {.outcome = outcome});
   };
-  if (unread != Unread::kNothing) return report(now, {Outcome::Kind::kRefused, doubt_of_vote(now)});
+  if (unread_ != Unread::kNothing)
+    return report(now, {Outcome::Kind::kRefused, doubt_of_vote(now)});
   if (request.sources_secret) voter_.note_sources_secret(*request.sources_secret);
   // Whichever server is to replace that keeper must know that it has no new key.
   const auto is_gone = [this](const Keeper& keeper) { return census_.is_surely_gone(keeper.name); };
@@ -505,12 +528,11 @@ void Replica::serve(LocalTime now, DeskRequest request, Duration patience, DeskR
 }
 
 void Replica::amend(LocalTime now, const ControlRecord& control, const std::string& feed) {
-  if (!coordinator_.is_idle() || !own_changes_.allow(now)) return;
+  if (is_revising() || !coordinator_.is_idle() || !own_changes_.allow(now)) return;
   const DeskRequest request{.kind = Asked::kControl, .records = {control}, .name = feed};
   const auto draft = [=, this, decisions = log_.position().decisions](LocalTime at) {
-    return log_.position().decisions == decisions
-               ? std::optional(coordinator_.draft(at, change_for(at, request)))
-               : std::nullopt;
+    return log_.position().decisions == decisions ? std::optional(draft_for(at, request))
+                                                  : std::nullopt;
   };
   coordinator_.submit(now, draft, 3s, ignore);
 }
@@ -554,10 +576,9 @@ void Replica::review_keepers(LocalTime now) {
   if ((!voter_set_.propose_reconfiguration(now) && !wants_round) || !coordinator_.is_idle() ||
       !own_changes_.allow(now))
     return;
-  const auto draft = [this](LocalTime at) -> std::optional<SignedEntry> {
+  const auto draft = [this](LocalTime at) {
     const std::optional<VoterSet::Proposal> proposal = voter_set_.propose_reconfiguration(at);
-    if (!proposal) return std::nullopt;
-    return coordinator_.draft(at, proposal->change, proposal->reconfiguration);
+    return proposal ? std::optional(Coordinator::Draft::of(*proposal)) : std::nullopt;
   };
   coordinator_.submit(now, draft, 3s, ignore);
 }
@@ -575,10 +596,24 @@ void Replica::answer_plea(LocalTime now, const Peer& from, ByteView body) {
   around_.courier.send(now, from.id, Letter::kWhyNoBootstrap, std::tuple(coordinator_.hindrance()));
 }
 
-void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body) {
+void Replica::review(LocalTime now, const Peer& peer) {
+  if (!is_revising()) exchange_.review(now, peer);
+}
+
+void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, Bytes body) {
+  if (is_revising() && kind != Letter::kAskView) {
+    const std::pair key(from.id, kind);
+    if (!waiting_letters_.insert_or_assign(key, std::move(body)).second) return;
+    waiting_.emplace_back([this, key](LocalTime at) {
+      Bytes letter = std::move(waiting_letters_.extract(key).mapped());
+      if (const Peer* peer = around_.links.find(key.first))
+        handle_letter(at, *peer, key.second, std::move(letter));
+    });
+    return;
+  }
   const bool is_from_server = from.role() != Role::kEdge;
   if (kind == Letter::kSealedLog) {
-    take(now, copies_.open(from.id, body));
+    take(now, copies_.open(from.id, body), {});
   } else if (kind < Letter::kVoteQuestion) {
     exchange_.handle_letter(now, from, kind, body);
     if (kind == Letter::kProofOfLog) note_proof();
@@ -610,8 +645,8 @@ void Replica::forget(NodeId peer) {
 }
 
 void Replica::advance(LocalTime now) {
-  if (std::exchange(is_advancing_, true)) return;
-  for (bool has_moved = true; has_moved;) {
+  if (is_revising() || std::exchange(is_advancing_, true)) return;
+  for (bool has_moved = true; has_moved && !is_revising();) {
     for (auto& [proposer, answer] :
          voter_.take_answers(now, [this](LocalTime at) { return doubt_of_vote(at); })) {
       if (proposer == around_.own().id()) {
@@ -623,7 +658,7 @@ void Replica::advance(LocalTime now) {
     has_moved = coordinator_.advance(now, saving_.is_stored());
   }
   // A candidacy would make a voting key, in place of the one on the disk.
-  if (unread == Unread::kNothing) voter_set_.advance(now);
+  if (unread_ == Unread::kNothing) voter_set_.advance(now);
   answer_surveys(now);
   answer_confirmed(now);
   is_advancing_ = false;
@@ -642,6 +677,7 @@ void Replica::leave_copies(LocalTime now) {
 
 void Replica::tick(LocalTime now) {
   started_at_ = std::min(started_at_, now);
+  if (is_revising()) return;
   if (!log_.keepers().empty() && saving_.is_stored()) old_records_.clear();
   census_.tick(now);
   exchange_.tick(now);
@@ -650,10 +686,10 @@ void Replica::tick(LocalTime now) {
   if (now < read_at_ + kReaderStays) {
     for (const Keeper& keeper : log_.keepers()) around_.reach(now, keeper.id(), keeper.address);
   }
-  if (unread != Unread::kNothing) return;
+  if (unread_ != Unread::kNothing) return;
   leave_copies(now);
   propose_file(now);
-  review_keepers(now);
+  if (!is_revising()) review_keepers(now);
 }
 
 }  // namespace lockstep

@@ -1,11 +1,15 @@
 #pragma once
 
 // A server's copy of the log, and its part in adding to it.
+//
+// The next Revision is worked out aside. Meanwhile the feeds run on, and edges are answered from
+// the last. All else here waits, so each step sees the log as the step before it has left it.
 
 #include "core/control/copies.h"
 #include "core/control/desk.h"
 #include "core/control/latency_needs.h"
 #include "core/control/log_exchange.h"
+#include "core/control/revision.h"
 
 namespace lockstep {
 
@@ -19,12 +23,14 @@ enum class Unread : std::uint8_t {
 
 class Replica {
  public:
-  /// `note_change` is called after the log has changed, with the entries that a fork has cost.
+  /// `note_change` is called after the log has changed.
   Replica(Neighbourhood& around, Saving& saving, const SecretSeed& seed,
-          std::function<void(LocalTime, std::span<const SignedEntry>)> note_change);
+          std::function<void(LocalTime)> note_change);
 
   [[nodiscard]] const DecisionLog& log() const { return log_; }
-  LogExchange& exchange() { return exchange_; }
+  [[nodiscard]] const Revision& revision() const { return revision_; }
+  /// When it began to work out the next. kNever if it is not doing so.
+  [[nodiscard]] LocalTime revising_since() const { return revising_since_; }
   Voter& voter() { return voter_; }
   [[nodiscard]] const VoterSet& voter_set() const { return voter_set_; }
   Census& census() { return census_; }
@@ -36,35 +42,50 @@ class Replica {
   void note_folder(LocalTime now, std::span<const KnownServer> admitted,
                    const std::optional<LogMark>& mark);
   /// Until it is nothing, the server gives no vote and takes no request.
-  Unread unread = Unread::kNothing;
+  [[nodiscard]] Unread unread() const { return unread_; }
+  /// That nothing is unread holds only once the next restore() is done.
+  void note_unread(Unread unread);
+  /// Until it is false, the disk may hold more than this does.
+  [[nodiscard]] bool is_restoring() const { return restores_ > 0; }
 
   /// `old_records` are what a release before the log stored.
-  void restore(LocalTime now, ByteView log, ByteView votes, std::vector<ControlRecord> old_records);
+  void restore(LocalTime now, Bytes log, Bytes votes, std::vector<ControlRecord> old_records);
   /// The records from before the log that may yet have to be adopted.
   [[nodiscard]] std::span<const ControlRecord> old_records() const { return old_records_; }
   /// See Control::file().
-  std::string file(LocalTime now, RightsFile file);
+  void file(LocalTime now, RightsFile file, std::function<void(const std::string&)> reply);
 
   /// For any request but kRevoke.
   void serve(LocalTime now, DeskRequest request, Duration patience, DeskReply reply);
   /// A control that this source gives by itself. It is dropped if another entry comes first.
   void amend(LocalTime now, const ControlRecord& control, const std::string& feed);
 
-  void handle_letter(LocalTime now, const Peer& from, Letter kind, ByteView body);
+  /// After the peer's word has changed.
+  void review(LocalTime now, const Peer& peer);
+  void handle_letter(LocalTime now, const Peer& from, Letter kind, Bytes body);
+  /// As in LogExchange.
+  bool handle_message(LocalTime now, const Peer& from, ByteView message) {
+    return exchange_.handle_message(now, from, message);
+  }
   void forget(NodeId peer);
   void tick(LocalTime now);
   /// Does all that has become possible.
   void advance(LocalTime now);
 
  private:
-  void take(LocalTime now, std::span<const SignedEntry> entries);
-  /// Until there are keepers, what was signed beforehand goes into the log without a vote.
-  void add_documents(LocalTime now);
+  using Step = std::function<void(LocalTime)>;
+
+  [[nodiscard]] bool is_revising() const { return revising_since_ != kNever; }
+  /// `then` may be empty. It is called once the log has what it will of the news.
+  void revise(LocalTime now, Revision::News news, Step then);
+  void take(LocalTime now, std::vector<SignedEntry> entries, Step then);
+  void take_up(LocalTime now, Revision next);
+  /// Goes on with what has waited for a revision.
+  void resume(LocalTime now);
   void propose_file(LocalTime now);
-  /// What this server's rights file has to add to the log.
-  [[nodiscard]] std::optional<Change> change_by_file() const;
-  [[nodiscard]] std::string complaint_about(const FileStanding& standing) const;
-  [[nodiscard]] Change change_for(LocalTime now, const DeskRequest& request) const;
+  [[nodiscard]] std::string complaint_about_file() const;
+  /// For a control, or to move a match's end.
+  [[nodiscard]] Coordinator::Draft draft_for(LocalTime now, const DeskRequest& request) const;
   /// These two are the Coordinator's hooks.
   [[nodiscard]] std::string doubt(LocalTime now) const;
   std::string doubt_of_head(LocalTime now);
@@ -74,7 +95,6 @@ class Replica {
   /// See DeskAnswer::awaited.
   [[nodiscard]] std::vector<Keeper> awaited_hosts(LocalTime now) const;
   void note_proof();
-  void note_log(LocalTime now, const Position& before);
   void leave_copies(LocalTime now);
   /// For an entry that a command has signed.
   void propose(LocalTime now, DeskRequest request, Duration patience, const DeskReply& reply);
@@ -106,8 +126,18 @@ class Replica {
 
   Neighbourhood& around_;
   Saving& saving_;
-  std::function<void(LocalTime, std::span<const SignedEntry>)> note_change_;
-  DecisionLog log_;
+  Step note_change_;
+  SecretSource secrets_;
+  Revision revision_;
+  const DecisionLog& log_ = revision_.log;
+  LocalTime revising_since_ = kNever;
+  /// What waits for that to end. As on the way here, a letter replaces the last of its kind.
+  std::deque<Step> waiting_;
+  std::map<std::pair<NodeId, Letter>, Bytes> waiting_letters_;
+  Unread unread_ = Unread::kNothing;
+  Unread unread_once_restored_ = Unread::kNothing;
+  size_t restores_ = 0;
+  Examiner examiner_{around_.aside, log_};
   Voter voter_;
   Census census_;
   LogExchange exchange_;
@@ -116,11 +146,6 @@ class Replica {
   Coordinator coordinator_;
   LatencyNeeds needs_{around_, census_};
   std::vector<ControlRecord> old_records_;
-  RightsFile file_;
-  std::optional<FiledTable> filed_;
-  bool has_filed_seal_ = false;
-  /// How the file stood when the log last changed.
-  FileStanding standing_{FileStanding::Kind::kNothingNew};
   std::string complaint_;
   std::vector<Survey> surveys_;
   std::vector<Confirmed> confirmed_;

@@ -33,6 +33,12 @@ class Member : public LinkHost {
     control.handle_notice(now, notice);
   }
   LocalTime advance(LocalTime now) override {
+    if (is_starting_ && work_takes_) work_slowly(work_takes_->first, work_takes_->second);
+    if (now >= work_ends_at_) {
+      work_ends_at_ = kNever;
+      std::exchange(work_, nullptr)();
+      control.finish_work(now);
+    }
     if (now >= tick_at_) {
       tick_at_ = now + 100ms;
       control.tick(now);
@@ -42,7 +48,18 @@ class Member : public LinkHost {
       for (const Peer* peer : links.peers()) links.send(now, peer->id, encode(Channel::kHost));
     }
     if (!is_disk_full) control.store_at_once(now, disk);
-    return std::min(tick_at_, LinkHost::advance(now));
+    return std::min({LinkHost::advance(now), tick_at_, work_ends_at_});
+  }
+  /// What it does aside now takes a random time between these. As in the program, a start's own
+  /// work is done before the first turn.
+  void work_slowly(Duration least, Duration most) {
+    work_takes_ = {least, most};
+    is_starting_ = false;
+    control.work_aside([=, this](std::function<void()> work) {
+      work_ = std::move(work);
+      work_ends_at_ =
+          network.now + least + Duration(network.random.below((most - least).count() + 1));
+    });
   }
 
   [[nodiscard]] const std::string& name() const { return links.credentials().certificate.name; }
@@ -54,8 +71,10 @@ class Member : public LinkHost {
   void restart(Control::Stored stored) {
     TestNetwork& on = network;
     const auto [key, at, targets] = std::tuple(links.credentials(), address, dialling);
+    const auto work_takes = work_takes_;
     std::destroy_at(this);
     std::construct_at(this, on, key, at, std::move(stored))->dialling = targets;
+    work_takes_ = work_takes;
   }
 
   Control::Stored disk;
@@ -73,6 +92,10 @@ class Member : public LinkHost {
  private:
   LocalTime tick_at_ = kLongAgo;
   RateLimit greetings_{1s};
+  std::optional<std::pair<Duration, Duration>> work_takes_;
+  bool is_starting_ = true;
+  std::function<void()> work_;
+  LocalTime work_ends_at_ = kNever;
 };
 
 /// Every host calls every server that was added before it.

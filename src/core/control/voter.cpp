@@ -117,9 +117,11 @@ std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(
   for (auto& [proposer, asked] : asked_) {
     const VoteQuestion& question = asked.question;
     if (asked.answer || question.head != log_.position() || !log_saving_.is_stored()) continue;
+    if (question.entry && !asked.finding) asked.finding = examiner_.examine(*question.entry);
+    if (asked.finding && !*asked.finding) continue;
     asked.answer = {question.head, question.is_bootstrap, question.ballot};
     asked.answer->objection = doubt(now);
-    if (asked.answer->objection.empty()) asked.answer = consider(now, question);
+    if (asked.answer->objection.empty()) asked.answer = consider(now, asked);
   }
   std::vector<std::pair<NodeId, VoteAnswer>> answers;
   if (!saving.is_stored()) return answers;
@@ -130,7 +132,8 @@ std::vector<std::pair<NodeId, VoteAnswer>> Voter::take_answers(
   return answers;
 }
 
-VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
+VoteAnswer Voter::consider(LocalTime now, const Asked& asked) {
+  const VoteQuestion& question = asked.question;
   VoteAnswer answer{question.head, question.is_bootstrap, question.ballot};
   answer.voting_key = key().public_key();
   answer.has_forgotten_nothing = has_forgotten_nothing_;
@@ -143,7 +146,7 @@ VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
   if (!question.entry) {
     if (box.votes.promise(question.ballot)) answer.entry = box.entry;
     std::ranges::copy(around_.gossip.caught_up_with(), std::back_inserter(answer.caught_up_with));
-  } else if (answer.objection = objection_to(now, question); answer.objection.empty()) {
+  } else if (answer.objection = objection_to(now, asked); answer.objection.empty()) {
     if (box.votes.accept({question.ballot, question.entry->hash()})) box.entry = question.entry;
   }
   if (box.votes != before) saving.note_change();
@@ -152,7 +155,8 @@ VoteAnswer Voter::consider(LocalTime now, const VoteQuestion& question) {
   return answer;
 }
 
-std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) const {
+std::string Voter::objection_to(LocalTime now, const Asked& asked) const {
+  const VoteQuestion& question = asked.question;
   const SignedEntry& entry = *question.entry;
   // A renewal needs no votes, but by winning them it keeps any other entry from following the head.
   const bool is_bootstrap = entry.read_header().is_unvoted && !log_.is_renewed_by(entry);
@@ -160,41 +164,39 @@ std::string Voter::objection_to(LocalTime now, const VoteQuestion& question) con
       (question.is_bootstrap && !entry.is_certified(log_.keepers(), around_.links.credentials()))) {
     return "the keepers may not be replaced without their votes";
   }
-  try {
-    log_.check_proposal(entry);
-  } catch (const RefusedChange& refusal) {
-    return refusal.what();
-  }
+  if (const std::string& fault = asked.finding->value().fault; !fault.empty()) return fault;
   const std::optional<KeeperVote>& earlier = question.earlier_vote;
   const bool was_judged =
       earlier && earlier->counts(log_.keepers(), {question.earlier_ballot, entry.hash()},
                                  around_.links.credentials().authority);
-  return was_judged || question.is_bootstrap ? "" : objection_to(now, entry);
+  return was_judged || question.is_bootstrap
+             ? ""
+             : objection_to_author(entry, log_, around_.revocations, around_.date(now));
 }
 
-std::string Voter::objection_to(LocalTime now, const SignedEntry& entry) const {
+std::string objection_to_author(const SignedEntry& entry, const DecisionLog& log,
+                                const RevocationSet& revocations, UtcTime date) {
   const Change change = unpack<Change>(entry.change).value_or(Change{});
-  if (is_overdue(change, around_.date(now)))
-    return "the switch's time passed before the keepers could vote";
+  if (is_overdue(change, date)) return "the switch's time passed before the keepers could vote";
   const RightsFile file = unpack<FiledDocument>(change.document).value_or(FiledDocument{}).file;
   for (const std::optional<Certificate>& key : {entry.author, file.signer()}) {
-    if (key && around_.revocations.covers(key->name, key->issued))
+    if (key && revocations.covers(key->name, key->issued))
       return fmt::format("the key of {}, which signed it, is revoked", key->name);
-    if (key && is_operator(key->name) && around_.date(now) > key->expires)
+    if (key && is_operator(key->name) && date > key->expires)
       return fmt::format("the key of {} expired at {}", key->name, date_text(key->expires));
-    if (key && is_left_out_of_operators(*key, log_.facts())) {
+    if (key && is_left_out_of_operators(*key, log.facts())) {
       return fmt::format(
           "{} is not among the operators of the plan that was applied last; list that name, and "
           "apply the plan with the admitting key",
           key->name);
     }
   }
-  const auto is_gone = [this](const Keeper& keeper) {
-    return has_left(keeper, around_.revocations, log_.facts());
+  const auto is_gone = [&](const Keeper& keeper) {
+    return has_left(keeper, revocations, log.facts());
   };
   const bool is_by_server = entry.author && !is_operator(entry.author->name);
-  if (is_by_server && entry.read_header().keepers.size() < log_.keepers().size() &&
-      std::ranges::none_of(log_.keepers(), is_gone)) {
+  if (is_by_server && entry.read_header().keepers.size() < log.keepers().size() &&
+      std::ranges::none_of(log.keepers(), is_gone)) {
     return "a source may become the only keeper only once another has left";
   }
   return {};

@@ -4,6 +4,7 @@
 // answers only about the place after its own head, and only once its log and its answer are on
 // disk. Its voting key is made when it is first needed, and is stored with its votes.
 
+#include "core/control/examiner.h"
 #include "core/control/log_mark.h"
 #include "core/control/neighbourhood.h"
 #include "core/control/saving.h"
@@ -58,9 +59,13 @@ struct VoteAnswer {
 
 class Voter {
  public:
-  Voter(Neighbourhood& around, const DecisionLog& log, const Saving& log_saving,
+  Voter(Neighbourhood& around, const DecisionLog& log, Examiner& examiner, const Saving& log_saving,
         const SecretSeed& seed)
-      : around_(around), log_(log), log_saving_(log_saving), fresh_secret_(seed) {}
+      : around_(around),
+        log_(log),
+        examiner_(examiner),
+        log_saving_(log_saving),
+        fresh_secret_(seed) {}
 
   /// Call it after the log has been restored.
   void restore(ByteView saved);
@@ -119,10 +124,6 @@ class Voter {
   std::vector<std::pair<NodeId, VoteAnswer>> take_answers(
       LocalTime now, const std::function<std::string(LocalTime)>& doubt);
 
-  /// Why no keeper should vote for it now, though the log would take it. Empty if there is no
-  /// reason.
-  [[nodiscard]] std::string objection_to(LocalTime now, const SignedEntry& entry) const;
-
  private:
   struct Box {
     BallotBox votes;
@@ -150,6 +151,8 @@ class Voter {
     VoteQuestion question;
     LocalTime at;
     std::optional<VoteAnswer> answer;
+    /// Of the question's entry.
+    Later<Examiner::Finding> finding;
   };
 
   const SigningKey& key();
@@ -157,11 +160,12 @@ class Voter {
   [[nodiscard]] std::uint64_t run() const;
   /// This server's place among the keepers. Null unless its vote counts.
   [[nodiscard]] const Keeper* own_keeper() const;
-  VoteAnswer consider(LocalTime now, const VoteQuestion& question);
-  [[nodiscard]] std::string objection_to(LocalTime now, const VoteQuestion& question) const;
+  VoteAnswer consider(LocalTime now, const Asked& asked);
+  [[nodiscard]] std::string objection_to(LocalTime now, const Asked& asked) const;
 
   Neighbourhood& around_;
   const DecisionLog& log_;
+  Examiner& examiner_;
   const Saving& log_saving_;
   SecretSeed fresh_secret_;
   Stored stored_;
@@ -170,6 +174,11 @@ class Voter {
   bool has_forgotten_nothing_ = false;
   bool is_founder_ = false;
 };
+
+/// Why no keeper should vote for the entry at `date`, though the log would take it. Empty if there
+/// is no reason.
+std::string objection_to_author(const SignedEntry& entry, const DecisionLog& log,
+                                const RevocationSet& revocations, UtcTime date);
 
 /// Whether the keeper is revoked, or a plan that is in force has no such server.
 bool has_left(const Keeper& keeper, const RevocationSet& revocations, const FactMap& facts);

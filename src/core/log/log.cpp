@@ -70,7 +70,7 @@ void DecisionLog::check_keepers(const Change& change, const Certificate* author,
 DecisionLog::Step DecisionLog::step_for(const Change& change, const Certificate* author,
                                         const EntryHeader& header) const {
   check_keepers(change, author, header);
-  LogRules::Effect effect = rules_->effect_of(change, {ours_, facts_, author, !keepers_.empty()});
+  LogRules::Effect effect = rules_->effect_of(change, {ours_, *facts_, author, !keepers_.empty()});
   const bool begins_generation = entries_.empty() && author == nullptr;
   // What has no votes confirms nothing, so it holds only what was signed beforehand.
   require(!header.is_unvoted || begins_generation ||
@@ -84,7 +84,11 @@ DecisionLog::Step DecisionLog::step_for(const Change& change, const Certificate*
     place.edition = std::max(place.edition + 1, effect.edition.value_or(0));
   if (header.keepers == keepers_) ++place.decisions;
   ++place.index;
-  return {place, std::move(effect.edits), change.date, change.renews};
+  ensure(effect.edits.size() >= change.edits.size() &&
+             std::equal(change.edits.begin(), change.edits.end(), effect.edits.begin()),
+         "an effect begins with its change's own edits");
+  return {place,       std::move(effect.edits), change.edits.size(),
+          change.date, change.renews,           change.candidacies};
 }
 
 DecisionLog::Step DecisionLog::checked_step(const SignedEntry& entry) const {
@@ -96,36 +100,39 @@ DecisionLog::Step DecisionLog::checked_step(const SignedEntry& entry) const {
   require(change && digest_of(entry.change) == header.change &&
               entry.has_genuine_author(ours_.authority),
           "it was not signed with a key of this set");
+  if (is_sound(entry)) return sound_->step;
   Step step = step_for(*change, entry.author ? &*entry.author : nullptr, header);
   require(step.place == header.place, "it was made for another place in the log");
   return step;
 }
 
 Digest DecisionLog::views_after(std::span<const Edit> edits) const {
-  FactMap after = facts_;
+  FactMap after = *facts_;
   after.apply(edits);
   return rules_->root_of_views(after);
 }
 
 void DecisionLog::check_proposal(const SignedEntry& entry) const {
   if (is_renewed_by(entry)) return DecisionLog(ours_, *rules_).check_proposal(entry);
-  const Step step = checked_step(entry);
-  require(entry.header == true_header_ || views_after(step.edits) == entry.read_header().views,
+  Step step = checked_step(entry);
+  if (is_sound(entry)) return;
+  require(views_after(step.edits) == entry.read_header().views,
           "it misstates what the edges are to be told");
-  true_header_ = entry.header;
+  sound_ = std::make_shared<Sound>(Sound{entry.header, entry.author, std::move(step)});
 }
 
 SignedEntry DecisionLog::complete(EntryHeader header, const Change& change,
                                   const Signer& signer) const {
   const Credentials* key = std::get_if<Credentials>(&signer);
   const Certificate author = key != nullptr ? signing_credentials(*key).certificate : Certificate{};
-  const Step step = step_for(change, key != nullptr ? &author : nullptr, header);
+  Step step = step_for(change, key != nullptr ? &author : nullptr, header);
   SignedEntry entry{.change = pack(change)};
   header.place = step.place;
   header.change = digest_of(entry.change);
   header.views = views_after(step.edits);
-  entry.header = true_header_ = pack(header);
+  entry.header = pack(header);
   entry.sign(signer);
+  sound_ = std::make_shared<Sound>(Sound{entry.header, entry.author, std::move(step)});
   return entry;
 }
 
@@ -140,7 +147,7 @@ SignedEntry DecisionLog::draft(const Change& change, const Signer& signer,
 
 SignedEntry DecisionLog::draft_generation(std::uint32_t generation, Change change,
                                           const Authority& key, std::vector<Keeper> keepers) const {
-  FactMap all = facts_;
+  FactMap all = *facts_;
   all.apply(change.edits);
   change.edits = FactMap{}.edits_towards(all);
   return DecisionLog(ours_, *rules_)
@@ -148,37 +155,74 @@ SignedEntry DecisionLog::draft_generation(std::uint32_t generation, Change chang
                 key);
 }
 
-EntryTrace DecisionLog::trace_of(const SignedEntry& entry, const Step& step) const {
-  EntryTrace trace{entry.position(), step.date, step.renews};
+FactMap& DecisionLog::own_facts() {
+  const auto own = std::make_shared<FactMap>(*facts_);
+  facts_ = own;
+  return *own;
+}
+
+void DecisionLog::add(const SignedEntry& entry, const Step& step, FactMap& facts) {
+  const auto implied = std::span(step.edits).subspan(step.own_edits);
+  EntryTrace trace{.position = entry.position(),
+                   .date = step.date,
+                   .renews = step.renews,
+                   .implied = {{implied.begin(), implied.end()}},
+                   .candidacies = step.candidacies};
   for (const Edit& edit : step.edits) {
-    if (rules_->is_traced(edit)) trace.undoing.push_back(facts_.edit_to_keep(edit.key));
+    if (rules_->is_traced(edit)) trace.undoing.push_back(facts.edit_to_keep(edit.key));
   }
-  return trace;
+  facts.apply(step.edits);
+  EntryHeader header = entry.read_header();
+  // Entries from before there were keepers prove nothing about later ones.
+  if (keepers_.empty()) charters_.clear();
+  if (header.is_unvoted || header.keepers != keepers_) charters_.push_back(entries_.size());
+  keepers_ = std::move(header.keepers);
+  ensure(trace.position > position_, "each entry raises the log's position");
+  position_ = trace.position;
+  bytes_ += size_of(entry);
+  entries_.push_back(entry);
+  traces_.push_back(std::make_shared<EntryTrace>(std::move(trace)));
 }
 
 size_t DecisionLog::append(std::span<const SignedEntry> entries) {
   size_t taken = 0;
+  FactMap& facts = own_facts();
   for (const SignedEntry& entry : entries) {
     if (!entry.is_certified(keepers_, ours_)) break;
     try {
-      const Step step = checked_step(entry);
-      traces_.push_back(std::make_shared<EntryTrace>(trace_of(entry, step)));
-      facts_.apply(step.edits);
+      add(entry, checked_step(entry), facts);
     } catch (const RefusedChange&) {
       break;
     }
-    EntryHeader header = entry.read_header();
-    // Entries from before there were keepers prove nothing about later ones.
-    if (keepers_.empty()) charters_.clear();
-    if (header.is_unvoted || header.keepers != keepers_) charters_.push_back(entries_.size());
-    keepers_ = std::move(header.keepers);
-    ensure(entry.position() > position_, "each entry raises the log's position");
-    position_ = entry.position();
-    bytes_ += size_of(entry);
-    entries_.push_back(entry);
     ++taken;
   }
   return taken;
+}
+
+void DecisionLog::resume(std::span<const SignedEntry> entries,
+                         std::span<const ImpliedEdits> implied) {
+  FactMap& facts = own_facts();
+  for (size_t place = 0; place < std::min(entries.size(), implied.size()); ++place) {
+    const SignedEntry& entry = entries[place];
+    std::optional<Change> change = unpack<Change>(entry.change);
+    if (!change || entry.read_header().place.hash != position_.hash) return;
+    const size_t own_edits = change->edits.size();
+    std::ranges::copy(implied[place].edits, std::back_inserter(change->edits));
+    add(entry,
+        {.edits = std::move(change->edits),
+         .own_edits = own_edits,
+         .date = change->date,
+         .renews = change->renews,
+         .candidacies = std::move(change->candidacies)},
+        facts);
+  }
+}
+
+std::vector<ImpliedEdits> DecisionLog::implied_edits() const {
+  std::vector<ImpliedEdits> all;
+  all.reserve(traces_.size());
+  for (const auto& trace : traces_) all.push_back(trace->implied);
+  return all;
 }
 
 bool DecisionLog::loses_to(const DecisionLog& rival) const {
@@ -221,7 +265,7 @@ DecisionLog::Merged DecisionLog::merge(std::span<const SignedEntry> entries) {
   if (parent.index == entries_.size()) return {append(entries)};
 
   DecisionLog rival(ours_, *rules_);
-  rival.append(std::span(entries_).first(parent.index));
+  rival.resume(std::span(entries_).first(parent.index), implied_edits());
   Merged merged{rival.append(entries)};
   if (merged.added == 0 || !loses_to(rival)) return {};
   merged.lost.assign(entries_.begin() + static_cast<std::ptrdiff_t>(parent.index), entries_.end());

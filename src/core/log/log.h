@@ -13,6 +13,7 @@
 #include <stdexcept>
 
 #include "core/log/entry.h"
+#include "core/log/shared_list.h"
 
 namespace lockstep {
 
@@ -31,6 +32,7 @@ struct LogRules {
     bool has_keepers;
   };
   struct Effect {
+    /// They begin with the Change's own.
     std::vector<Edit> edits;
     /// For a document that an operator has signed: the edition that the log has at least reached.
     std::optional<std::uint64_t> edition;
@@ -43,15 +45,26 @@ struct LogRules {
   bool (*is_traced)(const Edit& edit) = [](const Edit&) { return false; };
 };
 
-/// What it takes to go back over an entry.
+/// The edits that the LogRules have added to a Change's own.
+struct ImpliedEdits {
+  std::vector<Edit> edits;
+
+  static auto fields(auto& self) { return std::tie(self.edits); }
+};
+
+/// What it takes to go back over an entry, or to take it again without working it out.
 struct EntryTrace {
   Position position;
   /// As in its Change.
   UtcTime date{};
   std::optional<Position> renews;
   std::vector<Edit> undoing;
+  ImpliedEdits implied;
+  /// As in its Change.
+  std::vector<Candidacy> candidacies;
 };
 
+/// It costs little to copy, and a copy may go to another thread.
 class DecisionLog {
  public:
   /// A change that would pass either is refused. A new generation starts from one entry again.
@@ -62,16 +75,21 @@ class DecisionLog {
   DecisionLog(const Credentials& ours, const LogRules& rules)
       : ours_{ours.authority, ours.certificate}, rules_(&rules) {}
 
+  [[nodiscard]] const PublicKey& authority() const { return ours_.authority; }
   [[nodiscard]] const Position& position() const { return position_; }
   [[nodiscard]] const std::vector<Keeper>& keepers() const { return keepers_; }
-  [[nodiscard]] const FactMap& facts() const { return facts_; }
-  [[nodiscard]] const std::vector<SignedEntry>& entries() const { return entries_; }
+  [[nodiscard]] const FactMap& facts() const { return *facts_; }
+  [[nodiscard]] const SharedList<SignedEntry>& entries() const { return entries_; }
   /// One for each entry.
-  [[nodiscard]] const std::vector<std::shared_ptr<const EntryTrace>>& traces() const {
+  [[nodiscard]] const SharedList<std::shared_ptr<const EntryTrace>>& traces() const {
     return traces_;
   }
   [[nodiscard]] bool is_kept_here_alone() const {
     return keepers_.size() == 1 && keepers_.front().name == ours_.certificate.name;
+  }
+  /// That of the first entry that names keepers, or an empty one.
+  [[nodiscard]] Position first_with_keepers() const {
+    return keepers_.empty() ? Position{} : traces_[charters_.front()]->position;
   }
   [[nodiscard]] bool contains(const Position& position) const;
   /// Whether a log that is at `other` is ahead. A lone keeper's bootstraps do not count: they
@@ -111,13 +129,26 @@ class DecisionLog {
   };
   /// Takes consecutive entries from anyone, as far as they are valid and their branch wins.
   Merged merge(std::span<const SignedEntry> entries);
+  /// Fills an empty log with what a log of this set has taken before, and checks no signature or
+  /// rule again. `implied` is from the traces.
+  void resume(std::span<const SignedEntry> entries, std::span<const ImpliedEdits> implied);
+  [[nodiscard]] std::vector<ImpliedEdits> implied_edits() const;
 
  private:
   struct Step {
     Position place;
     std::vector<Edit> edits;
+    /// How many of them are the Change's own.
+    size_t own_edits = 0;
     UtcTime date{};
     std::optional<Position> renews;
+    std::vector<Candidacy> candidacies;
+  };
+  /// An entry whose views were found right.
+  struct Sound {
+    Bytes header;
+    std::optional<Certificate> author;
+    Step step;
   };
 
   /// Each throws RefusedChange.
@@ -131,23 +162,27 @@ class DecisionLog {
 
   [[nodiscard]] Digest views_after(std::span<const Edit> edits) const;
   [[nodiscard]] bool loses_to(const DecisionLog& rival) const;
-  [[nodiscard]] EntryTrace trace_of(const SignedEntry& entry, const Step& step) const;
+  [[nodiscard]] bool is_sound(const SignedEntry& entry) const {
+    return sound_ && sound_->header == entry.header && sound_->author == entry.author;
+  }
+  /// Gives this log facts that no copy shares, and returns them.
+  FactMap& own_facts();
+  void add(const SignedEntry& entry, const Step& step, FactMap& facts);
   /// Returns how many it took.
   size_t append(std::span<const SignedEntry> entries);
 
   Credentials ours_;
   const LogRules* rules_;
-  std::vector<SignedEntry> entries_;
-  std::vector<std::shared_ptr<const EntryTrace>> traces_;
+  SharedList<SignedEntry> entries_;
+  SharedList<std::shared_ptr<const EntryTrace>> traces_;
   /// The places in `entries_` of those that proof_of_head() begins with.
   std::vector<size_t> charters_;
   size_t bytes_ = 0;
   Position position_;
   std::vector<Keeper> keepers_;
-  FactMap facts_;
-  /// The last whose views were found right. They are costly, and one vote checks them several
-  /// times.
-  mutable Bytes true_header_;
+  std::shared_ptr<const FactMap> facts_ = std::make_shared<FactMap>();
+  /// The last. It is costly, and one entry is drafted, voted on and then taken.
+  mutable std::shared_ptr<const Sound> sound_;
 };
 
 }  // namespace lockstep
