@@ -10,9 +10,9 @@ namespace lockstep {
 namespace {
 
 TEST(Scope, ATokenForAFeedGrantsItToAWholeRegionAndStatesNoOtherSite) {
-  const Rights before{
-      .feeds = {"north", "south"},
-      .hosts = {{"bergen", Role::kEdge, "nordic"}, {"oslo", Role::kEdge, "nordic"}}};
+  const Rights before{.feeds = {"north", "south"},
+                      .hosts = {{"bergen", Role::kEdge, "nordic", "bergen", {"north", "south"}},
+                                {"oslo", Role::kEdge, "nordic", "oslo", {"north", "south"}}}};
   const auto grant = [&](const std::string& feed, std::vector<Rights::Site> sites = {}) {
     Rights after = before;
     after.sites = std::move(sites);

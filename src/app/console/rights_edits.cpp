@@ -90,6 +90,34 @@ void grant_one(const RightsOrder& given, const std::string& name, Rights& rights
   }
 }
 
+/// A right is of no use to a site whose files do not list the feed.
+void mind_untaken_feeds(const RightsOrder& given, const Rights& rights) {
+  std::map<std::string_view, const Rights::Host*> hosts;
+  for (const Rights::Host& host : rights.hosts) hosts[host.name] = &host;
+  std::map<std::string, std::set<std::string_view>> feeds_by_site;
+  for (const std::string& holder : given.members) {
+    for (const std::string& edge : rights.edges_of(holder)) {
+      if (!hosts.contains(edge)) continue;
+      const Rights::Host& host = *hosts.at(edge);
+      feeds_by_site[host.site].insert(host.feeds.begin(), host.feeds.end());
+    }
+  }
+  std::string lines;
+  for (const std::string& name : split_at_commas(given.name)) {
+    const Rights::Match* match = rights.find_match(name);
+    if (match == nullptr && !contains(rights.feeds, name)) continue;
+    const std::vector<std::string> feeds = match != nullptr ? match->feeds : std::vector{name};
+    for (const auto& [site, taken] : feeds_by_site) {
+      if (std::ranges::find_first_of(feeds, taken) == feeds.end())
+        lines += fmt::format("  {} would not get {}\n", site, name);
+    }
+  }
+  refuse_unless_forced(given,
+                       "some hosts do not take that feed. Put the right into the plan, or the feed "
+                       "into their `takes`, and apply it",
+                       lines);
+}
+
 /// Takes back what was granted as that match, and leaves the same feeds' other matches.
 void withdraw_match(const RightsOrder& given, const Rights::Match& match, Rights& rights) {
   for (const std::string& holder : given.members) {
@@ -256,6 +284,7 @@ std::vector<std::string> split_at_commas(const std::string& text) {
 std::string grant_rights(const RightsOrder& given, Rights& rights) {
   for (const std::string& name : split_at_commas(given.name)) grant_one(given, name, rights);
   for (const std::string& holder : given.members) resolve_holder(given, rights, holder);
+  mind_untaken_feeds(given, rights);
   return fmt::format("{} is granted to {}{}", given.name, fmt::join(given.members, ", "),
                      period_text(given.period));
 }
