@@ -148,7 +148,9 @@ void Site::end_turns() {
 std::vector<Site::Showing> Site::claims() const {
   std::vector<Showing> claims;
   std::ranges::copy_if(showings_, std::back_inserter(claims), [this](const Showing& one) {
-    return matches_.at(one.first).from > blackout_.at || one.second == blackout_.feed;
+    const Second from = matches_.at(one.first).from;
+    return from > blackout_.at || one.second == blackout_.feed ||
+           waiting_.contains({from, one.second});
   });
   std::ranges::stable_sort(claims, {}, [this](const Showing& one) {
     return std::pair(matches_.at(one.first).from, std::ranges::find(feeds_, one.second));
@@ -168,13 +170,25 @@ void Site::put_on(const std::string& feed, const std::string& match, bool is_new
   ends_with_.push_back(match);
 }
 
+Site::Waiting Site::waiting_beside(const std::string& feed) const {
+  Waiting waiting;
+  if (std::ranges::count(showings_, feed, &Showing::second) == 0) return waiting;
+  for (const auto& [match, its_feed] : claims()) {
+    if (match != on_ && its_feed != feed) waiting.emplace(matches_.at(match).from, its_feed);
+  }
+  return waiting;
+}
+
 void Site::obey_switch(const std::string& feed) {
   switch_ = {now_, feed};
   if (on_.empty() && showings_.contains({left_, feed})) {
     blackout_ = blackout_before_leaving_;
+    waiting_ = waiting_before_leaving_;
     left_.clear();
   } else if (!showings_.contains({on_, feed}) || turns_.back().feed != feed) {
     if (!on_.empty()) std::tie(left_, blackout_before_leaving_) = std::tie(on_, blackout_);
+    if (!on_.empty()) waiting_before_leaving_ = waiting_;
+    waiting_ = waiting_beside(feed);
     blackout_ = *switch_;
   }
   if (has_right(feed, now_)) {
@@ -221,6 +235,13 @@ void Site::tick() {
   }
   review_showings();
   end_turns();
+  for (Waiting* waiting : {&waiting_, &waiting_before_leaving_}) {
+    std::erase_if(*waiting, [this](const auto& one) {
+      return std::ranges::none_of(showings_, [&](const Showing& showing) {
+        return std::pair(matches_.at(showing.first).from, showing.second) == one;
+      });
+    });
+  }
   if (switches_.contains(now_)) obey_switch(switches_.at(now_));
   if (!keep_switch()) follow_matches();
   ++now_;

@@ -82,6 +82,9 @@ class Site {
   void review_showings();
   void end_turns();
   [[nodiscard]] std::vector<Showing> claims() const;
+  /// Those on `feed` need not wait.
+  [[nodiscard]] std::set<std::pair<Second, std::string>> waiting_beside(
+      const std::string& feed) const;
   void obey_switch(const std::string& feed);
   bool keep_switch();
   void follow_matches();
@@ -104,6 +107,10 @@ class Site {
   /// The match that the switch took off the channel. A switch back to it undoes that blackout.
   std::string left_;
   Turn blackout_before_leaving_;
+  /// The kick-offs and feeds of the matches that were waiting when a switch went to another match.
+  using Waiting = std::set<std::pair<Second, std::string>>;
+  Waiting waiting_;
+  Waiting waiting_before_leaving_;
   std::string on_;
   std::vector<Turn> turns_;
   /// For each turn, the match that it ends with. Without one it ends with the right to its feed.

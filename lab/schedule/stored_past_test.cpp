@@ -3,6 +3,7 @@
 #include "core/control/channel_facts.h"
 #include "core/control/past.h"
 #include "core/control/schedule.h"
+#include "core/control/switches.h"
 
 namespace lockstep::lab {
 namespace {
@@ -40,6 +41,29 @@ TEST(WaitingMatch, ItFollowsOnlyIfTheChannelWasSwitchedBackFromTheStudio) {
   EXPECT_EQ(Schedule(offers, switches, feeds).turns().back().feed, "studio");
   switches.push_back({kNoon + 1h, "a"});
   EXPECT_EQ(Schedule(offers, switches, feeds).turns().back().feed, "b");
+}
+
+TEST(WaitingMatch, ItFollowsASwitchBetweenTwoOthersThoughThoseLeaveThePlan) {
+  constexpr UtcTime kNoon{1'800'000'000s};
+  const std::vector<std::string> feeds{"a", "b", "c"};
+  Rights table{.feeds = feeds,
+               .hosts = {{"oslo", Role::kEdge, "", "oslo", feeds}},
+               .matches = {{"first", {"a"}, {kNoon, kNoon + 2h}},
+                           {"second", {"b"}, {kNoon + 1min, kNoon + 1h}},
+                           {"third", {"c"}, {kNoon + 2min, kNoon + 5h}}},
+               .match_grants = {{"first", {"oslo"}}, {"second", {"oslo"}}, {"third", {"oslo"}}}};
+  FactMap facts = facts_of(table);
+  facts.apply(change_of_switch(facts, {"b", {"oslo"}, kNoon + 10min}, kNoon).edits);
+  const auto last_turn = [&] {
+    return schedule_of(Decisions({}, facts), "oslo", feeds, "").back();
+  };
+  const Turn third{kNoon + 1h, "c", kNoon + 5h};
+  EXPECT_EQ(last_turn(), third);
+  table.matches = {table.matches.back()};
+  std::vector<Edit> edits = edits_for_table(facts, facts_of(table), {});
+  keep_past(facts, edits, kNoon + 3h);
+  facts.apply(edits);
+  EXPECT_EQ(last_turn(), third);
 }
 
 TEST(AddedTwin, ItTakesOnThePastOfItsSite) {

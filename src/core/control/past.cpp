@@ -61,8 +61,8 @@ struct Outlook {
 };
 
 Outlook outlook_of(std::span<const ChannelOffer> offers, std::span<const Turn> switches,
-                   std::span<const std::string> feeds, UtcTime date) {
-  const Schedule schedule(offers, switches, feeds, date - 1ns);
+                   std::span<const std::string> feeds, UtcTime date, Schedule::Waiting waiting) {
+  const Schedule schedule(offers, switches, feeds, date - 1ns, waiting);
   const std::vector<Turn>& turns = schedule.turns();
   auto first = turns.end();
   for (UtcTime next = UtcTime::max(); first != turns.begin(); next = (--first)->at) {
@@ -86,6 +86,7 @@ struct Channel {
   std::vector<ChannelOffer> by_table;
   PastFact stored;
   PastFact whole_past;
+  Schedule::Waiting waiting = Schedule::Waiting::kGoesOn;
 
   [[nodiscard]] bool keeps_its_offers() const {
     return offers_after(stored, by_table, switches) == offers_after(whole_past, by_table, switches);
@@ -96,8 +97,8 @@ struct Channel {
     const UtcTime date = whole_past.date;
     const std::vector<ChannelOffer> offers = offers_after(past, by_table, switches);
     const std::vector reversed(feeds.rbegin(), feeds.rend());
-    return {outlook_of(offers, switches, feeds, date),
-            outlook_of(offers, switches, reversed, date)};
+    return {outlook_of(offers, switches, feeds, date, waiting),
+            outlook_of(offers, switches, reversed, date, waiting)};
   }
 
   /// As little of the past as has the effect of all of it. Nothing if what is stored will do.
@@ -173,8 +174,8 @@ class Side {
 /// Works out edges' pasts, once for all that are alike.
 class Pasts {
  public:
-  Pasts(const Side& before, const Side& changed, UtcTime date)
-      : before_(before), changed_(changed), date_(date) {}
+  Pasts(const Side& before, const Side& changed, UtcTime date, Schedule::Waiting waiting)
+      : before_(before), changed_(changed), date_(date), waiting_(waiting) {}
 
   /// For `edge`, which takes on the past of `former`. Nothing if what is stored will do.
   const std::optional<PastFact>& to_store(const std::string& former, const std::string& edge) {
@@ -230,7 +231,8 @@ class Pasts {
     Channel channel{.feeds = changed_.edges.at(edge),
                     .switches = switches_of(changed_.decisions.facts(), edge),
                     .stored = PastFact::of(changed_.decisions.facts(), edge),
-                    .whole_past = whole_past_of(former, former_matches)};
+                    .whole_past = whole_past_of(former, former_matches),
+                    .waiting = waiting_};
     channel.by_table = offers_of(changed_, edge, matches, channel.switches);
     return channel;
   }
@@ -238,6 +240,7 @@ class Pasts {
   const Side& before_;
   const Side& changed_;
   UtcTime date_;
+  Schedule::Waiting waiting_;
   std::map<std::pair<Digest, Digest>, std::optional<PastFact>> known_;
   size_t work_ = 0;
 };
@@ -256,14 +259,15 @@ std::map<std::string, std::string> elder_twins(const Decisions& before, const De
   return by_edge;
 }
 
-size_t keep_turns(const Decisions& before, const Decisions& changed, FactMap& after, UtcTime date) {
+size_t keep_turns(const Decisions& before, const Decisions& changed, FactMap& after, UtcTime date,
+                  Schedule::Waiting waiting) {
   const Side former(before, changed, date);
   const Side staying(changed, before, date);
   for (const auto& [edge, feeds] : former.edges) {
     if (!staying.edges.contains(edge)) after.apply(std::array{Edit{PastFact::key(edge)}});
   }
   const std::map<std::string, std::string> elders = elder_twins(before, changed);
-  Pasts pasts(former, staying, date);
+  Pasts pasts(former, staying, date, waiting);
   for (const auto& [edge, feeds] : staying.edges) {
     auto own = former.edges.find(edge);
     if (own == former.edges.end() && elders.contains(edge))
@@ -281,7 +285,8 @@ bool changes_table(const Edit& edit) {
   return edit.key.starts_with(fact::kTable) || edit.key.starts_with(fact::kEnd);
 }
 
-size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date) {
+size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date,
+                 Schedule::Waiting waiting) {
   if (std::ranges::none_of(edits, changes_table)) return 0;
   FactMap plain = facts;
   plain.apply(edits);
@@ -291,7 +296,7 @@ size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date) {
   forget_breaks_of_former_matches(facts, after);
   const Decisions changed({}, after);
   keep_lapses(before, changed, after, date);
-  const size_t work = keep_turns(before, changed, after, date);
+  const size_t work = keep_turns(before, changed, after, date, waiting);
   std::ranges::move(plain.edits_towards(after), std::back_inserter(edits));
   return work;
 }

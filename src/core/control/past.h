@@ -7,6 +7,7 @@
 // For a rights file each server works them out as it reads the log, and all must come to the same
 // bytes. So a change to what is stored needs a new field in FiledDocument.
 
+#include "core/control/schedule.h"
 #include "core/log/entry.h"
 
 namespace lockstep {
@@ -16,6 +17,7 @@ namespace lockstep {
 
 /// Adds those facts to `edits`, which are to be made to `facts` at `date`. Returns its work: how
 /// many offers of the table it has looked at.
-size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date);
+size_t keep_past(const FactMap& facts, std::vector<Edit>& edits, UtcTime date,
+                 Schedule::Waiting waiting = Schedule::Waiting::kGoesOn);
 
 }  // namespace lockstep

@@ -102,7 +102,7 @@ class RandomSeason {
     date_ += 1s * random_.below(longest);
     if (random_.chance(0.05)) date_ -= 20s;
     std::vector<Edit> edits = draft();
-    keep_past(facts_, edits, date_);
+    keep_past(facts_, edits, date_, Schedule::Waiting::kIsBarred);
     facts_.apply(edits);
     return edits;
   }

@@ -109,7 +109,8 @@ LogRules::Effect effect_of(const Change& change, const Context& context) {
     if (!document || !change.edits.empty()) throw RefusedChange("its document cannot be read");
     effect = document->file.empty() ? effect_of_old_records(document->old_records, context)
                                     : effect_of_file(*document, context);
-    if (document->keeps_past) keep_past(context.facts, effect.edits, change.date);
+    if (document->keeps_past)
+      keep_past(context.facts, effect.edits, change.date, Schedule::Waiting::kIsBarred);
   } else if (!change.edits.empty() && context.author != nullptr &&
              !is_operator(context.author->name)) {
     check_sources_edits(change, context);

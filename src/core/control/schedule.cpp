@@ -25,7 +25,8 @@ UtcTime end_of(const Period& period) { return period.has_end() ? period.until : 
 }  // namespace
 
 Schedule::Schedule(std::span<const ChannelOffer> offers, std::span<const Turn> switches,
-                   std::span<const std::string> feeds, UtcTime end) {
+                   std::span<const std::string> feeds, UtcTime end, Waiting waiting)
+    : waiting_(waiting) {
   std::set<UtcTime> times;
   std::vector<const ChannelOffer*> ranked;
   for (const ChannelOffer& offer : offers) {
@@ -73,7 +74,7 @@ void Schedule::obey(const Turn& order, Live live) {
     standing_.interrupted.reset();
   } else if (!stays || !names(standing_.match)) {
     if (!standing_.match.empty()) standing_.interrupted = {standing_.match, standing_.blackout};
-    standing_.blackout = order;
+    standing_.blackout = blackout_by(order, live);
   }
   standing_.held = order;
   const ChannelOffer* right = right_to(live, order.feed);
@@ -84,6 +85,19 @@ void Schedule::obey(const Turn& order, Live live) {
   if (stays) carry(*right, order.at);
   turns_.push_back(order);
   carry(*right, order.at);
+}
+
+Schedule::Blackout Schedule::blackout_by(const Turn& order, Live live) const {
+  Blackout blackout{order};
+  const auto is_named = [&](const ChannelOffer& offer) {
+    return offer.is_match() && offer.feed == order.feed;
+  };
+  if (waiting_ == Waiting::kIsBarred || first_of(live, is_named) == nullptr) return blackout;
+  for (const ChannelOffer* offer : live) {
+    if (may_air(*offer) && offer->match != standing_.match && offer->feed != order.feed)
+      blackout.spared.emplace(offer->kick_off, offer->feed);
+  }
+  return blackout;
 }
 
 bool Schedule::hold(const Turn& order, UtcTime now, Live live) {
@@ -101,6 +115,13 @@ bool Schedule::hold(const Turn& order, UtcTime now, Live live) {
 }
 
 void Schedule::review(UtcTime now, Live live) {
+  const auto is_over = [live](const auto& spared) {
+    return nullptr == first_of(live, [&](const ChannelOffer& offer) {
+             return offer.is_match() && std::pair(offer.kick_off, offer.feed) == spared;
+           });
+  };
+  std::erase_if(standing_.blackout.spared, is_over);
+  if (standing_.interrupted) std::erase_if(standing_.interrupted->second.spared, is_over);
   if (standing_.held && hold(*standing_.held, now, live)) return;
   standing_.held.reset();
   standing_.interrupted.reset();
@@ -117,8 +138,9 @@ void Schedule::review(UtcTime now, Live live) {
 }
 
 bool Schedule::may_air(const ChannelOffer& offer) const {
-  return offer.is_match() &&
-         (offer.kick_off > standing_.blackout.at || offer.feed == standing_.blackout.feed);
+  const auto& [order, spared] = standing_.blackout;
+  return offer.is_match() && (offer.kick_off > order.at || offer.feed == order.feed ||
+                              spared.contains({offer.kick_off, offer.feed}));
 }
 
 bool Schedule::was_on(const std::string& feed, UtcTime now) const {
