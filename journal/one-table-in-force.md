@@ -33,6 +33,7 @@ A desk is also held to the withdrawals that it missed while another desk applied
 
 `RandomTournaments` drives the plan's reader, the commands and a log in virtual time, beside a model that shares no code with them. Its first 600 tournaments had six failures.
 They came from a withdrawal from a region that the table no longer listed, and from a rule that the model lacked. The next 960 found a withdrawal that was hidden by another desk's rename.
+With real processes, a source, a relay and a hub of 0.5.0 took the new tables beside a new hub, which kept its taker to English through a tidied plan.
 
 ## Left
 

@@ -81,11 +81,12 @@ HeldRights withdrawn_unseen(const DecisionLog& log, const RightsFile& last_signe
   return withdrawn;
 }
 
-/// Whether a command has asked for just that, so that it is not what is left of a match.
-bool was_asked_for(const DecisionLog& log, const HeldRight& right) {
-  return std::ranges::any_of(log.entries(), [&](const SignedEntry& entry) {
-    return added_by(unpack<Change>(entry.change).value_or(Change{}).stated, {}).contains(right);
-  });
+/// The rights that commands have asked for in so many words, and so are not the rest of a match.
+HeldRights asked_for_in(const DecisionLog& log) {
+  HeldRights asked;
+  for (const SignedEntry& entry : log.entries())
+    asked.merge(added_by(unpack<Change>(entry.change).value_or(Change{}).stated, {}));
+  return asked;
 }
 
 enum class HolderKind : std::uint8_t { kGroup, kSiteOrEdge, kRegion };
@@ -342,7 +343,12 @@ std::optional<Overlay> lay_over(const Rights& plan, const DecisionLog& log,
   const Renames renames = renames_between(matches_in_force(log.facts()), plan.matches);
   const FactMap running = renamed(log.facts(), renames);
   const FactMap last = renamed(*noted, renames);
-  const Merger merger(plan, running, last, std::bind_front(was_asked_for, std::cref(log)));
+  // Few plans need the whole log read.
+  std::optional<HeldRights> asked;
+  const Merger merger(plan, running, last, [&](const HeldRight& right) {
+    if (!asked) asked = asked_for_in(log);
+    return asked->contains(right);
+  });
   Overlay overlay{merger.table(), merger.describe_kept()};
 
   HeldRights withdrawn = lost_with_groups(last, running);
