@@ -111,7 +111,7 @@ class Set : public test::MemberSet, public ServerDesk {
   static std::optional<Rights> read(const Plan& plan) {
     try {
       Document document("no-folder/cup.toml", text_of(plan));
-      return table_in(facts_of(table_to_sign(read_plan(document, SecretSeed{}))));
+      return table_in(facts_of(table_to_sign(read_plan(document, {.seal = SecretSeed{}}))));
     } catch (const std::runtime_error&) {
       return std::nullopt;
     }
