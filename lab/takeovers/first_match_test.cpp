@@ -99,7 +99,7 @@ TEST_P(FirstMatch, HasOneLeaderInASplit) {
   set.network.one_way = std::chrono::milliseconds(2 + random.below(60));
   set.network.loss = random.between(0, 0.03);
   set.network.run_for(6s);
-  // An edge that asks for the feed and hears no answer looks like one of 0.4.0, which never votes.
+  // An edge that asks for the feed and hears no answer never votes.
   if (random.chance(0.4)) {
     Bystander& passing = set.add(Role::kEdge);
     set.network.run_for(1s);
@@ -138,15 +138,24 @@ TEST(IdleSet, PlaysItsFirstMatchWithoutTheStandby) {
   EXPECT_EQ(set.source.count("no_lease"), 0);
 }
 
-TEST(IdleSet, NeedsTheOverrideForItsFirstMatchWithoutTheFirstSource) {
+TEST(IdleSet, PlaysItsFirstMatchWithoutTheFirstSource) {
   IdleSet set(1, 1, 2);
   set.network.run_for(6s);
   set.far_side = {set.source.address};
   set.network.run_for(3s);
   set.begin_match();
   set.network.run_for(5s);
+  EXPECT_TRUE(set.all_play());
+  EXPECT_EQ(set.standby.count("no_lease"), 0) << set.standby.log();
+}
+
+TEST(IdleSet, NeedsTheOverrideIfTheFirstSourceHasNeverBeenHeard) {
+  IdleSet set(1, 1, 2);
+  set.far_side = {set.source.address};
+  set.begin_match();
+  set.network.run_for(9s);
   EXPECT_FALSE(set.all_play());
-  EXPECT_EQ(set.standby.count("no_lease"), 1) << set.standby.log();
+  EXPECT_THAT(set.standby.log(), testing::HasSubstr("yet to meet"));
   ASSERT_TRUE(set.standby.node.feed()->override_lease(set.network.now));
   set.network.run_for(3s);
   EXPECT_TRUE(set.all_play());

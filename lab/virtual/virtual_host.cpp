@@ -21,6 +21,8 @@ VirtualHost::VirtualHost(Setup setup, Disk& disk, VirtualMachine& machine)
   host_.control().handle_date(machine.now(), machine.date());
   host_.control().restore(machine.now(), disk.decisions);
   host_.restore_memory(disk.memory);
+  // However it ends, the disk gets all that it holds.
+  host_.note_memory_stored(UINT64_MAX);
   host_.restore_clocks(machine.now(), machine.date(), disk.clocks);
   if (!setup.handed_over.empty()) host_.take_over(machine.now(), machine.date(), setup.handed_over);
   host_.set_feeds(machine.now(), std::move(setup.feeds));

@@ -318,6 +318,7 @@ void Console::save(LocalTime now) {
   store_decisions(now);
   try {
     memory_file_.save(now, host_.take_unsaved_memory());
+    host_.note_memory_stored(memory_file_.last_stored());
     receivers_file_.save(now, hooks_.take_unsaved_receivers());
     senders_file_.save(now, hooks_.take_unsaved_senders());
     std::optional<Bytes> clocks;

@@ -83,6 +83,10 @@ class Control {
   /// Up to when each node's keys are revoked.
   using Revocations = std::unordered_map<NodeId, UtcTime>;
   [[nodiscard]] const std::shared_ptr<const Revocations>& revocations() const;
+  /// The one that stands, or null.
+  [[nodiscard]] const ControlRecord* revocation_of(std::string_view name) const {
+    return revoked_.find(name);
+  }
   /// Null at an edge.
   [[nodiscard]] const DecisionLog* log() const { return replica_ ? &replica_->log() : nullptr; }
 

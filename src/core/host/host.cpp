@@ -206,12 +206,18 @@ const std::vector<Address>& Host::join() const { return state_->settings_.join; 
 
 void Host::restore_memory(ByteView saved) {
   state_->memory_.restore(saved);
+  state_->seats_.recall();
   for (const auto& [name, feed] : state_->feeds_) state_->remind(feed->node);
 }
 
 std::optional<Bytes> Host::take_unsaved_memory() { return state_->memory_.take_unsaved(); }
 
-void Host::note_stop() { state_->memory_.note_stop(state_->feeds_); }
+void Host::note_memory_stored(std::uint64_t content) { state_->memory_.note_stored(content); }
+
+void Host::note_stop() {
+  state_->seats_.store();
+  state_->memory_.note_stop(state_->feeds_);
+}
 
 void Host::restore_clocks(LocalTime now, UtcTime date, ByteView saved) {
   state_->clocks_.restore(now, date, saved);

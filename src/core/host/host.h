@@ -68,6 +68,8 @@ class Host {
   /// Takes up what take_unsaved_memory() gave before a restart; see memory.h.
   void restore_memory(ByteView saved);
   std::optional<Bytes> take_unsaved_memory();
+  /// Contents are numbered from 1, in the order in which they were taken.
+  void note_memory_stored(std::uint64_t content);
   /// After the last turn, and before the memory is last stored.
   void note_stop();
   /// Likewise, but before any feed is open and only on the same boot; see saved_clocks.h.

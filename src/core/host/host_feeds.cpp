@@ -81,6 +81,11 @@ OpenFeed* Host::State::find_or_open(LocalTime now, const std::string& name) {
   return has_room ? &open(now, {.name = name, .on_demand = true}) : nullptr;
 }
 
+void Host::State::wake(LocalTime now, const std::string& name) {
+  if (OpenFeed* feed = role() == Role::kRelay ? find_or_open(now, name) : nullptr)
+    feed->wanted_at = now;
+}
+
 OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   ENSURE_IN_TESTS(find(settings.name) == nullptr, "a feed is opened only while it is closed");
   FeedTag tag = FeedTag::kSetsOwn;
@@ -91,7 +96,8 @@ OpenFeed& Host::State::open(LocalTime now, const FeedSettings& settings) {
   }
   ENSURE_IN_TESTS(std::ranges::none_of(feeds_, is_taken), "no two feeds have one tag");
   FrameOutput* output = role() == Role::kEdge ? &platform_.output_for(settings.name) : nullptr;
-  auto opened = std::make_unique<OpenFeed>(shared(), settings, tag, secrets_.next(), output, now);
+  auto opened = std::make_unique<OpenFeed>(shared(), settings, tag, secrets_.next(),
+                                           seats_.of(now, settings.name), output, now);
   OpenFeed& feed = *(feeds_[settings.name] = std::move(opened));
   feed.wanted_at = next_sharing_ = now;
   reschedule();
@@ -110,6 +116,7 @@ void Host::State::close_if(LocalTime now, const std::function<bool(const OpenFee
   const size_t closed = std::erase_if(feeds_, [&](const auto& entry) {
     if (!is_done(*entry.second)) return false;
     clocks_.keep(now, entry.second->node);
+    seats_.feed_closing(now, entry.second->node);
     platform_.feed_closing(now, entry.second->node);
     lent_clocks_.feed_closing(now, *entry.second);
     return true;
@@ -195,7 +202,6 @@ std::vector<Address> Host::State::contacts() const {
 void Host::State::remind(Node& node) {
   node.set_join(contacts());
   if (const SignedEpoch* signed_epoch = memory_.epoch_of(node.feed())) node.recall(*signed_epoch);
-  if (const Bytes* papers = memory_.papers_of(node.feed())) node.recall_papers(*papers);
   if (const auto bookmark = memory_.take_bookmark(node.feed())) node.recall(*bookmark);
 }
 
@@ -236,6 +242,7 @@ void Host::State::tick(LocalTime now) {
     hellos_.send(now, settings_, draining_);
   }
   if (role() == Role::kSource) review_shortlists(now);
+  seats_.tick(now);
   if (memory_.review(now, links_.credentials().certificate, feeds_)) {
     for (const auto& [name, feed] : feeds_) feed->node.set_join(contacts());
   }

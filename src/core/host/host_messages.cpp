@@ -149,6 +149,13 @@ void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Pe
       return attendance_.handle_message(now, arrived, from, message);
     case HostMessage::kTwinNote:
       return handle_twin_note(now, from, message);
+    case HostMessage::kCalls:
+    case HostMessage::kBallots:
+    case HostMessage::kWake:
+      // The next process knows nothing of a vote that this one casts now.
+      if (!has_handed_over_ && (role() != Role::kSource || may_answer(now, from)))
+        seats_.handle_message(now, from, message);
+      return;
     case HostMessage::kBundle:
       return;
   }

@@ -14,6 +14,7 @@
 #include "core/host/processor_load.h"
 #include "core/host/reception.h"
 #include "core/host/saved_clocks.h"
+#include "core/host/seats.h"
 #include "core/host/shedding.h"
 #include "core/host/source_date.h"
 #include "core/host/twin_notes.h"
@@ -76,6 +77,7 @@ class Host::State final : LinkListener, EventSink {
   [[nodiscard]] bool is_listed(const std::string& name) const;
   /// At a relay, opens the feed if it is not open and there is room.
   OpenFeed* find_or_open(LocalTime now, const std::string& name);
+  void wake(LocalTime now, const std::string& name);
   OpenFeed& open(LocalTime now, const FeedSettings& settings);
   void close_if(LocalTime now, const std::function<bool(const OpenFeed&)>& is_done);
 
@@ -122,11 +124,13 @@ class Host::State final : LinkListener, EventSink {
   RemoteDesk remote_desk_;
   Reception reception_;
   Downlinks downlinks_{links_.lines().size()};
+  Memory memory_;
+  /// It outlives the feeds, which hold their seats by reference.
+  Seats seats_{links_, peer_feeds_, control_, memory_, feeds_, std::bind_front(&State::wake, this)};
   OpenFeeds feeds_;
   std::vector<Scheduled> schedule_;
   /// The feeds that have a job in this turn.
   std::vector<OpenFeed*> due_;
-  Memory memory_;
   SavedClocks clocks_;
   Hellos hellos_;
   Attendance attendance_{links_};

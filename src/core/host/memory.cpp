@@ -49,7 +49,6 @@ void Memory::restore(ByteView saved) {
 }
 
 void Memory::note_stop(const OpenFeeds& feeds) {
-  review_papers(feeds);
   for (const auto& [name, feed] : feeds) {
     // The next start takes this beacon's date for the time since which no source has led.
     const SignedEpoch* last = feed->node.signed_epoch();
@@ -72,11 +71,11 @@ std::optional<Bookmark> Memory::take_bookmark(const std::string& feed) {
 
 std::optional<Bytes> Memory::take_unsaved() {
   if (!std::exchange(is_unsaved_, false)) return std::nullopt;
+  ++taken_;
   return to_stored(kept_);
 }
 
 bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feeds) {
-  review_papers(feeds);
   if (now < next_review_) return false;
   next_review_ = now + kReviewEvery;
 
@@ -102,15 +101,15 @@ bool Memory::review(LocalTime now, const Certificate& own, const OpenFeeds& feed
   return true;
 }
 
-void Memory::review_papers(const OpenFeeds& feeds) {
-  for (const auto& [name, feed] : feeds) {
-    std::optional<Bytes> papers = feed->node.take_unsaved_papers();
-    if (!papers) continue;
-    kept_.papers[name] = *std::move(papers);
-    is_unsaved_ = true;
-  }
+std::uint64_t Memory::keep_papers(const std::string& feed, Bytes papers) {
+  kept_.papers[feed] = std::move(papers);
+  is_unsaved_ = true;
+  return taken_ + 1;
+}
+
+void Memory::bound_papers(const std::function<bool(const std::string& feed)>& is_in_use) {
   if (kept_.papers.size() > 2 * kMaxFeeds)
-    std::erase_if(kept_.papers, [&](const auto& entry) { return !feeds.contains(entry.first); });
+    std::erase_if(kept_.papers, [&](const auto& entry) { return !is_in_use(entry.first); });
 }
 
 const Bytes* Memory::papers_of(const std::string& feed) const {

@@ -19,6 +19,9 @@ class Memory {
   void restore(ByteView saved);
   /// What to store, if enough has changed since the last call.
   std::optional<Bytes> take_unsaved();
+  /// Contents are numbered from 1, in the order in which they were taken.
+  void note_stored(std::uint64_t content) { stored_ = content; }
+  [[nodiscard]] bool has_stored(std::uint64_t content) const { return stored_ >= content; }
 
   /// Returns whether the servers changed.
   bool review(LocalTime now, const Certificate& own, const OpenFeeds& feeds);
@@ -32,17 +35,22 @@ class Memory {
   [[nodiscard]] const SignedEpoch* epoch_of(std::string_view feed) const;
   /// Null if there are none.
   [[nodiscard]] const Bytes* papers_of(const std::string& feed) const;
+  /// Returns the number of the first content that has them.
+  std::uint64_t keep_papers(const std::string& feed, Bytes papers);
+  /// If there are too many, drops those that are not in use.
+  void bound_papers(const std::function<bool(const std::string& feed)>& is_in_use);
 
  private:
   using Feed = Remembered::Feed;
 
-  void review_papers(const OpenFeeds& feeds);
   void review_epoch(const Node& node);
 
   Remembered kept_;
   /// The last run's.
   std::map<std::string, Bookmark> bookmarks_;
   bool is_unsaved_ = false;
+  std::uint64_t taken_ = 0;
+  std::uint64_t stored_ = 0;
   LocalTime next_review_ = kLongAgo;
 };
 

@@ -55,6 +55,11 @@ enum class HostMessage : std::uint8_t {
   kCheckIns,
   /// A signed TwinNote; see twin_notes.h.
   kTwinNote,
+  /// Lists of LinkCall and of LinkBallot, each with the source's FeedTag; see seats.h.
+  kCalls,
+  kBallots,
+  /// To a relay, a list of FeedTag: open these, since the sender has lost their leader.
+  kWake = 0x7f,
 };
 
 /// A feed's name in eight bytes.

@@ -33,10 +33,10 @@ class OpenFeed final : NodeHost {
   };
 
   OpenFeed(const Shared& shared, const FeedSettings& feed, FeedTag tag, const SecretSeed& seed,
-           FrameOutput* output, LocalTime now)
+           HeldSeat& seat, FrameOutput* output, LocalTime now)
       : view(shared.links, shared.outbox, shared.peer_feeds,
              std::bind_front(&OpenFeed::has_right, this), feed.name, tag),
-        node(shared.settings, feed, view, shared.path_meters, seed, *this, output, now),
+        node(shared.settings, feed, view, shared.path_meters, seed, *this, seat, output, now),
         control_(shared.control),
         dates_(shared.dates),
         id_(feed_id(feed.name)),

@@ -42,11 +42,15 @@ void Candidates::forget_silent(LocalTime now) {
   }
 }
 
-std::vector<NodeId> Candidates::mute() const {
+std::vector<NodeId> Candidates::to_invite(const LeasePapers& papers) const {
+  const auto is_newly_seated = [&](Seat seat) {
+    return papers.previous && !papers.previous->body.seats(seat) && papers.roll->body.seats(seat);
+  };
   std::vector<NodeId> found;
   for (const Ranks* ranks : {&relays_, &edges_}) {
     for (const auto& [rank, candidate] : *ranks) {
-      if (!candidate.votes || candidate.has_lapsed) found.push_back(candidate.id);
+      if (!candidate.votes || candidate.has_lapsed || is_newly_seated(rank.second))
+        found.push_back(candidate.id);
     }
   }
   return found;

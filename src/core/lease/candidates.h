@@ -21,8 +21,9 @@ class Candidates {
   void hear(LocalTime now, NodeId node, Role role, bool has_voted);
   void forget_silent(LocalTime now);
 
-  /// Those that have been heard, and do not vote. Release 0.4.0 never does.
-  [[nodiscard]] std::vector<NodeId> mute() const;
+  /// Those that have been heard and do not vote, and those that are counted and do not know it. The
+  /// newly seated get no roll until the other source has it.
+  [[nodiscard]] std::vector<NodeId> to_invite(const LeasePapers& papers) const;
   /// Gives the seats to all that vote.
   void fill(LeaseRoll& roll) const;
 

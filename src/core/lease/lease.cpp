@@ -69,25 +69,41 @@ void Lease::resign() {
   papers_.is_overridden = false;
 }
 
-std::vector<NodeId> Lease::other_sources() const {
+bool Lease::is_on(const LeaseRoll& roll) const {
+  // A fence shows that this is the machine on the roll, though its key has been revoked since.
+  return roll.sources.empty() ||
+         (roll.lists(self_) && (!gone_.contains(self_) || papers_.is_fenced));
+}
+
+std::vector<NodeId> Lease::listed_others() const {
   std::vector<NodeId> others;
   for (const auto* roll : {&papers_.roll, &papers_.previous}) {
     if (!*roll) continue;
     for (const LeaseRoll::Source& source : (*roll)->body.sources) {
-      if (source.id() != self_ && !revoked_.contains(source.id())) others.push_back(source.id());
+      if (source.id() != self_ && !gone_.contains(source.id())) others.push_back(source.id());
     }
   }
   return others;
 }
 
+std::vector<NodeId> Lease::other_sources() const {
+  if (!awaits_meeting()) return listed_others();
+  std::vector<NodeId> firsts;
+  for (const auto& [source, vote] : sources_) {
+    if (!vote.ballot.is_standby) firsts.push_back(source);
+  }
+  return firsts;
+}
+
 bool Lease::is_needed() const {
-  if (!papers_.roll) return expects_roll_;
-  return !papers_.roll->body.sources.empty() && !other_sources().empty();
+  if (!papers_.roll) return expects_roll_ || awaits_meeting();
+  return !papers_.roll->body.sources.empty() && (awaits_meeting() || !listed_others().empty());
 }
 
 LocalTime Lease::in_touch_at() const {
-  LocalTime earliest = papers_.roll ? kNever : kLongAgo;
-  for (const NodeId source : other_sources()) {
+  const std::vector<NodeId> others = other_sources();
+  LocalTime earliest = others.empty() && is_stranger() ? kLongAgo : kNever;
+  for (const NodeId source : others) {
     const auto vote = sources_.find(source);
     earliest = std::min(earliest, vote != sources_.end() ? vote->second.came_at : kLongAgo);
   }
@@ -128,6 +144,12 @@ std::vector<NodeId> Lease::sources_in_touch(LocalTime now) const {
   return found;
 }
 
+bool Lease::do_all_know_half(LocalTime now) const {
+  return std::ranges::all_of(sources_in_touch(now), [this](NodeId source) {
+    return sources_.at(source).ballot.knows_half;
+  });
+}
+
 std::optional<LocalTime> Lease::horizon(LocalTime now) const {
   const LocalTime since = held_from(now);
   return since <= now ? std::optional(since) : std::nullopt;
@@ -135,11 +157,14 @@ std::optional<LocalTime> Lease::horizon(LocalTime now) const {
 
 LocalTime Lease::held_from(LocalTime now, LocalTime renewed_since) const {
   if (!is_needed() || papers_.is_overridden || now < inherited_until_) return kLongAgo;
-  if (!papers_.roll) return kNever;
-  LocalTime by_roll =
-      std::max(horizon_by_roll(papers_.roll->body, now, renewed_since), voter_.free_for(self_));
-  if (papers_.previous)
-    by_roll = std::max(by_roll, horizon_by_roll(papers_.previous->body, now, renewed_since));
+  if (!papers_.roll && expects_roll_) return kNever;
+  if (awaits_meeting()) return horizon_by_sources(firm_, now, renewed_since);
+  LocalTime by_roll = voter_.free_for(self_);
+  for (const auto* roll : {&papers_.roll, &papers_.previous}) {
+    if (!*roll) continue;
+    by_roll = std::max({by_roll, horizon_by_roll((*roll)->body, now, renewed_since),
+                        sponsored_from((*roll)->body, now, renewed_since)});
+  }
   // A source that has forgotten its vote needs the roll, which makes it wait for its votes for us.
   const LocalTime by_sources =
       horizon_by_sources(by_roll != kNever ? sources_ : firm_, now, renewed_since);
@@ -148,11 +173,22 @@ LocalTime Lease::held_from(LocalTime now, LocalTime renewed_since) const {
 
 LocalTime Lease::horizon_by_sources(const std::map<NodeId, Vote>& votes, LocalTime now,
                                     LocalTime renewed_since) const {
-  LocalTime since = papers_.roll ? kLongAgo : kNever;
-  for (const NodeId source : other_sources()) {
+  const std::vector<NodeId> others = other_sources();
+  LocalTime since = others.empty() && is_stranger() ? kNever : kLongAgo;
+  for (const NodeId source : others) {
     const auto vote = votes.find(source);
     if (vote == votes.end() || !vote->second.lasts(now, renewed_since)) return kNever;
     since = std::max(since, vote->second.begins);
+  }
+  return since;
+}
+
+LocalTime Lease::sponsored_from(const LeaseRoll& roll, LocalTime now,
+                                LocalTime renewed_since) const {
+  if (is_on(roll)) return kLongAgo;
+  LocalTime since = kNever;
+  for (const auto& [source, vote] : sources_) {
+    if (roll.lists(source) && vote.lasts(now, renewed_since)) since = std::min(since, vote.begins);
   }
   return since;
 }
@@ -177,14 +213,16 @@ LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime now,
   size_t all = 0;
   size_t relays = 0;
   size_t unopposed = 0;
+  const size_t half = roll.does_half_hold_fence && roll.relays.size() > 1 ? 1 : 0;
   for (const auto& [begins, seat] : votes) {
     const std::optional<Siding>& siding = voters_.at(seat).ballot.siding;
     ++all;
     relays += std::ranges::binary_search(roll.relays, seat) ? 1 : 0;
     unopposed += !siding || siding->source == self_ ? 1 : 0;
-    if (papers_.is_fenced && (5 * all > roll.size() || 2 * relays > roll.relays.size()))
+    if (papers_.is_fenced && (5 * all > roll.size() || (2 * relays) + half > roll.relays.size()))
       by_fence = std::min(by_fence, std::max(begins, fenced_since_));
-    const bool passes_any_fence = 5 * all >= 4 * roll.size() && 2 * relays >= roll.relays.size();
+    const bool passes_any_fence =
+        5 * all >= 4 * roll.size() && 2 * relays >= roll.relays.size() + half;
     if (passes_any_fence || is_most(unopposed, roll)) return std::min(begins, by_fence);
   }
   return by_fence;
@@ -193,6 +231,7 @@ LocalTime Lease::horizon_by_roll(const LeaseRoll& roll, LocalTime now,
 void Lease::review_fence(LocalTime now) {
   if (papers_.is_fenced || sided_.empty()) return;
   const auto has_most = [&](const std::optional<Signed<LeaseRoll>>& roll) {
+    if (roll && !is_on(roll->body)) return false;
     if (!roll || roll->body.size() == 0) return true;
     const auto counts = [&](const auto& one) {
       return one.second <= now && roll->body.seats(one.first);
@@ -207,7 +246,7 @@ void Lease::review_agreement(LocalTime now) {
   if (!papers_.previous) return;
   const bool is_agreed = std::ranges::all_of(papers_.roll->body.sources, [this](const auto& one) {
     const auto vote = sources_.find(one.id());
-    return one.id() == self_ || revoked_.contains(one.id()) ||
+    return one.id() == self_ || gone_.contains(one.id()) ||
            (vote != sources_.end() && vote->second.ballot.roll >= papers_.version());
   });
   const std::optional<LocalTime> since = horizon(now);
@@ -233,12 +272,18 @@ bool Lease::may_propose(LocalTime now) const {
 void Lease::propose(LocalTime now, Signed<LeaseRoll> roll) {
   ensure(roll.body.version > papers_.version() && !papers_.previous, "rolls change one at a time");
   const LocalTime held_since = horizon(now).value();
-  // Nothing binds the sources before the first roll, which an empty one stands for.
   std::optional<Signed<LeaseRoll>> previous = papers_.roll;
+  if (is_unbound()) {
+    // A roll with no seats stands for that time. Only a first source could sign alone by it.
+    LeaseRoll before;
+    for (const LeaseRoll::Source& source : roll.body.sources) {
+      if (std::ranges::count(other_sources(), source.id()) > 0) before.sources.push_back(source);
+    }
+    previous = {.body = before, .text = encode_body(before)};
+  }
   learn(std::move(roll));
   least_horizon_ = held_since;
-  papers_.previous =
-      previous ? std::move(previous) : Signed<LeaseRoll>{.text = encode_body(LeaseRoll{})};
+  papers_.previous = std::move(previous);
 }
 
 void Lease::learn(Signed<LeaseRoll> roll) {
@@ -263,8 +308,7 @@ std::optional<Briefing> Lease::briefing_for(LocalTime now, Role role,
   return Briefing{version > 0 ? due : std::nullopt, papers_.version()};
 }
 
-// A source's vote counts only beside those of all the others, so its votes for them do not matter.
-void Lease::amend_own(LocalTime now, const Call& call, LeaseBallot& ballot) {
+void Lease::amend_own(LocalTime now, NodeId leader, const Call& call, LeaseBallot& ballot) {
   is_roll_sure_ |= papers_.roll && call.roll == papers_.version();
   // This source may have lost the lead before the other had its roll.
   if (papers_.previous && call.roll == papers_.version() &&
@@ -272,7 +316,13 @@ void Lease::amend_own(LocalTime now, const Call& call, LeaseBallot& ballot) {
     least_horizon_ = now;
     papers_.previous.reset();
   }
-  ballot.begins_in = time_until(now, used_at_);
+  // A source's vote counts only beside those of all the others, so its votes for them do not
+  // matter. But they count on it without asking a leader that is not on the roll.
+  const bool is_sponsor =
+      papers_.roll && !listed_others().empty() && !papers_.roll->body.lists(leader);
+  ballot.begins_in =
+      time_until(now, is_sponsor ? std::max(used_at_, now + ballot.begins_in) : used_at_);
+  ballot.is_standby = is_standby_;
 }
 
 bool Lease::has_sidings() const {

@@ -7,8 +7,12 @@
 //   vote also needs the roll's, but those need not have begun.
 // - Most of the roll does, not counting voters that have sided with another source.
 // - It is fenced, which means that most of the roll has sided with it, and over a fifth of the roll
-//   or most of its relays vote for it. So it outlives most sites once the other source has gone.
-// - Four fifths of the roll and half of its relays do, whoever they have sided with.
+//   or half of its relays vote for it. So it outlives most sites once the other source has gone.
+// - Four fifths of the roll and most of its relays do, whoever they have sided with.
+//
+// The sources on a roll fear no other, so one that is not on it needs a vote from one that is. A
+// feed's first source needs nobody's leave until it has a roll, so a standby with none needs its
+// vote.
 //
 // The roll changes only while the sources hear each other. Until the other has the new roll, the
 // author needs both. A voter with a later roll than the source's does not count, so a source with
@@ -25,11 +29,20 @@ namespace lockstep {
 class Lease {
  public:
   /// `voter` is this source's own, by which it votes while it follows.
-  Lease(NodeId self, LeasePapers& papers, const LeaseVoter& voter, LocalTime now)
-      : self_(self), papers_(papers), voter_(voter), used_at_(now) {}
+  Lease(NodeId self, bool is_standby, LeasePapers& papers, const LeaseVoter& voter, LocalTime now)
+      : self_(self),
+        is_standby_(is_standby),
+        fears_first_source_(is_standby),
+        papers_(papers),
+        voter_(voter),
+        used_at_(now) {}
 
   /// For each beacon that this source signs.
   Call call(LocalTime now, std::uint64_t epoch, FeedTime time);
+  /// Null before the first.
+  [[nodiscard]] const Call* last_call() const {
+    return calls_.empty() ? nullptr : &calls_.back().first;
+  }
   void count(LocalTime now, NodeId from, Role role, const LeaseBallot& ballot);
   /// This source follows another, so the votes that it has are void.
   void resign();
@@ -44,8 +57,11 @@ class Lease {
   [[nodiscard]] Duration term() const;
   /// Whether some other source may have to be kept from signing.
   [[nodiscard]] bool is_needed() const;
+  /// It has no roll, or one from which it is missing.
+  [[nodiscard]] bool is_stranger() const { return !papers_.roll || !is_on(papers_.roll->body); }
   [[nodiscard]] bool is_apart(LocalTime now) const;
   [[nodiscard]] bool has_voters() const { return papers_.roll && papers_.roll->body.size() > 0; }
+  [[nodiscard]] bool is_standby() const { return is_standby_; }
   [[nodiscard]] bool is_fenced() const { return papers_.is_fenced; }
   /// When the ballots of all other sources had last come.
   [[nodiscard]] LocalTime in_touch_at() const;
@@ -55,6 +71,8 @@ class Lease {
   [[nodiscard]] std::optional<std::uint64_t> spares_until(LocalTime asked_at) const;
   /// The sources whose ballots come now, on the roll or not.
   [[nodiscard]] std::vector<NodeId> sources_in_touch(LocalTime now) const;
+  /// Whether all of those go by LeaseRoll::does_half_hold_fence.
+  [[nodiscard]] bool do_all_know_half(LocalTime now) const;
 
   /// Whether this source may make the next roll, with itself and sources_in_touch() on it.
   [[nodiscard]] bool may_propose(LocalTime now) const;
@@ -68,8 +86,11 @@ class Lease {
   void learn(Signed<LeaseRoll> roll);
   /// Whether the feed's last leader went by a roll. A source without one must then learn it.
   void expect_roll(bool is_expected) { expects_roll_ = is_expected; }
-  /// Those on the roll that have lost their right to sign.
-  void set_revoked(std::set<NodeId> sources) { revoked_ = std::move(sources); }
+  /// The sources on its rolls that are gone, by the operator's word. That may be this source's own
+  /// name, if the roll has the machine that it replaces.
+  void set_gone(std::set<NodeId> sources) { gone_ = std::move(sources); }
+  /// For a standby: the feed has no first source to wait for.
+  void note_first_source_gone() { fears_first_source_ = false; }
 
   /// The operator's word that no other source is signing. It lasts until the sources meet.
   void override_votes() { papers_.is_overridden = true; }
@@ -82,7 +103,7 @@ class Lease {
   /// It has signed a frame.
   void note_use(LocalTime now) { used_at_ = now; }
   /// For a ballot that this source casts.
-  void amend_own(LocalTime now, const Call& call, LeaseBallot& ballot);
+  void amend_own(LocalTime now, NodeId leader, const Call& call, LeaseBallot& ballot);
 
  private:
   struct Vote {
@@ -99,6 +120,13 @@ class Lease {
     }
   };
 
+  [[nodiscard]] bool is_on(const LeaseRoll& roll) const;
+  /// On its rolls, and not gone.
+  [[nodiscard]] std::vector<NodeId> listed_others() const;
+  /// No roll binds this source, or any other that is left.
+  [[nodiscard]] bool is_unbound() const { return is_stranger() && listed_others().empty(); }
+  [[nodiscard]] bool awaits_meeting() const { return fears_first_source_ && is_unbound(); }
+  /// Those whose votes together give the lease.
   [[nodiscard]] std::vector<NodeId> other_sources() const;
   /// Whether the last vote of a source in touch is provisional.
   [[nodiscard]] bool is_meeting(LocalTime now) const;
@@ -107,11 +135,16 @@ class Lease {
                                              LocalTime renewed_since = kLongAgo) const;
   [[nodiscard]] LocalTime horizon_by_roll(const LeaseRoll& roll, LocalTime now,
                                           LocalTime renewed_since) const;
+  /// Since when a source on that roll has voted for this one, if this one is not on it.
+  [[nodiscard]] LocalTime sponsored_from(const LeaseRoll& roll, LocalTime now,
+                                         LocalTime renewed_since) const;
   [[nodiscard]] bool is_most(size_t count, const LeaseRoll& roll) const;
   void review_fence(LocalTime now);
   void review_agreement(LocalTime now);
 
   NodeId self_;
+  bool is_standby_;
+  bool fears_first_source_;
   LeasePapers& papers_;
   const LeaseVoter& voter_;
   /// How long the other sources' answers have lately taken.
@@ -129,7 +162,7 @@ class Lease {
   LocalTime fenced_since_ = kLongAgo;
   LocalTime inherited_until_ = kLongAgo;
   LocalTime used_at_;
-  std::set<NodeId> revoked_;
+  std::set<NodeId> gone_;
   bool expects_roll_ = false;
   /// Since its start, another source has shown that there is no later roll.
   bool is_roll_sure_ = false;

@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kSources = 2;
 constexpr Duration kStep = 20ms;
-constexpr Duration kSlowestDisk = 500ms;
 
 std::string name_of(size_t node) { return "node-" + std::to_string(node); }
 NodeId id_of(size_t node) { return node_id(name_of(node)); }
@@ -51,7 +50,9 @@ class Set {
     member.clock = std::chrono::seconds(random.below(10'000));
     member.papers = disk;
     member.voter.emplace(member.papers, role_of(node), now_at(node));
-    member.lease.emplace(id_of(node), member.papers, *member.voter, now_at(node));
+    if (disk.roll) member.voter->note_recalled();
+    member.lease.emplace(id_of(node), /*is_standby=*/node == 1, member.papers, *member.voter,
+                         now_at(node));
     member.lease->expect_roll(has_roll_);
     member.leads = false;
     member.unstored.clear();
@@ -90,7 +91,9 @@ class Set {
         if (member.leads) member.voter->note_lead(now_at(source));
         if (member.leads && now_ % 100ms == 0ms) call(source);
         member.unstored.push_back(member.papers);
-        if (std::ssize(member.unstored) > kSlowestDisk / kStep) member.unstored.pop_front();
+        if (std::ssize(member.unstored) <= disk_time / kStep) continue;
+        member.unstored.pop_front();
+        member.voter->note_stored(member.unstored.front().siding);
       }
       check();
     }
@@ -98,6 +101,7 @@ class Set {
 
   Random random;
   std::deque<Member> nodes;
+  Duration disk_time = 500ms;
   Duration least_delay{};
   Duration longest_delay = 60ms;
   /// Of a hundred calls that it hears, at how many a leader gives way.
@@ -143,7 +147,8 @@ class Set {
 
   void propose(size_t source) {
     LeaseRoll roll{.version = nodes[source].papers.version() + 1,
-                   .sources = {{name_of(0)}, {name_of(1)}}};
+                   .sources = {{name_of(0)}, {name_of(1)}},
+                   .does_half_hold_fence = !are_rolls_random || calls_ % 3 > 0};
     for (size_t node = kSources; node < nodes.size(); ++node) {
       if (are_rolls_random && roll.size() > 0 && random.below(3) == 0) continue;
       (role_of(node) == Role::kRelay ? roll.relays : roll.edges).push_back(seat_of(id_of(node)));
@@ -159,7 +164,7 @@ class Set {
     if (member.leads && random.below(100) >= yields) return;
     if (std::exchange(member.leads, false)) member.lease->resign();
     LeaseBallot ballot = member.voter->vote(now_at(node), id_of(source), call, now_at(node));
-    if (node < kSources) member.lease->amend_own(now_at(node), call, ballot);
+    if (node < kSources) member.lease->amend_own(now_at(node), id_of(source), call, ballot);
     send(node, source, [=, this] { count(source, node, ballot); });
     if (member.papers.roll && call.roll < member.papers.version())
       send(node, source,
@@ -292,7 +297,10 @@ TEST_F(TwelveVoters, ASourceThatReturnsWithAnEmptyDiskLearnsTheRollAndNeedsFourF
   set_.restart(1, {});
   split_off(9);
   EXPECT_FALSE(set_.holds(1));
+  // One of the two relays could keep the other source on air.
   split_off(11);
+  EXPECT_FALSE(set_.holds(1));
+  split_off(12);
   EXPECT_TRUE(set_.holds(1));
 }
 
@@ -330,7 +338,7 @@ TEST_F(TwelveVoters, AnOverrideLastsUntilTheSourcesMeet) {
 
 TEST_F(TwelveVoters, ARevokedSourceNeedNotBeAsked) {
   set_.move(1, kEnd, 0);
-  set_.nodes[0].lease->set_revoked({id_of(1)});
+  set_.nodes[0].lease->set_gone({id_of(1)});
   set_.run_for(3s);
   EXPECT_TRUE(set_.holds(0));
 }
@@ -358,7 +366,7 @@ TEST(Lease, ARollWhoseAuthorLostTheLeadAtOnceStillReachesEveryNode) {
 TEST(Lease, ARollAgreedByAProvisionalVoteLeavesTheHorizonAtTheLastSigning) {
   LeasePapers papers;
   const LeaseVoter voter(papers, Role::kSource, LocalTime{});
-  Lease lease(id_of(1), papers, voter, LocalTime{});
+  Lease lease(id_of(1), /*is_standby=*/false, papers, voter, LocalTime{});
   lease.propose(LocalTime{10s},
                 {.body = {.version = 1, .sources = {{.name = name_of(0)}, {.name = name_of(1)}}}});
   const LocalTime signed_at{2s};
@@ -394,10 +402,44 @@ TEST(Lease, AQuickRestartSavesTheWaitOnlyIfTheSourceHeldTheLease) {
   }
 }
 
-TEST(Lease, ASourceThatHasNeverMetAnotherNeedsNobodysLeave) {
+TEST(Lease, OnlyTheFirstSourceNeedsNobodysLeaveBeforeTheSourcesHaveMet) {
   LeasePapers papers;
   const LeaseVoter voter(papers, Role::kSource, LocalTime{});
-  EXPECT_EQ(Lease(id_of(0), papers, voter, LocalTime{}).horizon(LocalTime{}), kLongAgo);
+  EXPECT_EQ(Lease(id_of(0), false, papers, voter, {}).horizon(LocalTime{}), kLongAgo);
+  EXPECT_EQ(Lease(id_of(1), true, papers, voter, {}).horizon(LocalTime{1h}), std::nullopt);
+}
+
+TEST(Lease, AStandbyWithNoRollHoldsItByTheFirstSourcesVoteAndByNoOtherStandbys) {
+  for (const bool is_standby : {false, true}) {
+    LeasePapers papers;
+    const LeaseVoter voter(papers, Role::kSource, LocalTime{});
+    Lease lease(id_of(1), true, papers, voter, LocalTime{});
+    const LocalTime now{10s};
+    const Call call = lease.call(now, 1, {});
+    lease.count(now, id_of(0), Role::kSource, {.epoch = call.epoch, .is_standby = is_standby});
+    EXPECT_EQ(lease.horizon(now).has_value(), !is_standby);
+    EXPECT_EQ(lease.may_propose(now), !is_standby);
+  }
+}
+
+TEST_F(TwelveVoters, OneOfTwoRelaysKeepsAFencedSourceOnAir) {
+  lose_standby();
+  set_.move(kFirstEdge - 1, kEnd, 0);
+  set_.run_for(3s);
+  EXPECT_TRUE(set_.holds(0));
+}
+
+// The other may have heard of the revocation, and then needs nobody's leave.
+TEST_F(TwelveVoters, AMachineThatReplacesARevokedSourceIsNotElectedWithoutTheOther) {
+  set_.restart(1, {});
+  set_.nodes[1].lease->set_gone({id_of(1)});
+  split_off(12);
+  EXPECT_FALSE(set_.holds(1));
+  set_.yields = 100;
+  set_.nodes[0].leads = false;
+  set_.move(0, kEnd, 1);
+  set_.run_for(3s);
+  EXPECT_TRUE(set_.holds(1));
 }
 
 void disturb(Set& set, size_t node, size_t source, std::array<LeasePapers, kSources>& backups,
@@ -481,6 +523,7 @@ TEST_P(RandomSets, HaveNoTwoHoldersWhenASourceForgetsItsVote) {
     SCOPED_TRACE(seed);
     Set set(seed, seed % 3, 1 + (seed % 5));
     Random& random = set.random;
+    set.disk_time = std::array{500ms, 100ms, 3000ms}.at(world % 3);
     if (random.chance(0.5)) {
       set.move(1, 2, 0);
       set.run_for(kStep * random.below(150));
@@ -528,7 +571,7 @@ TEST(Candidates, OneThatNeverVotesGetsNoSeat) {
   LeaseRoll roll;
   candidates.fill(roll);
   EXPECT_EQ(roll.size(), 0);
-  EXPECT_EQ(candidates.mute(), std::vector{id_of(2)});
+  EXPECT_EQ(candidates.to_invite({}), std::vector{id_of(2)});
 }
 
 }  // namespace

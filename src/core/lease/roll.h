@@ -34,6 +34,9 @@ struct LeaseRoll {
   std::vector<Seat> relays;
   std::vector<Seat> edges;
   Certificate author;
+  /// Half of its relays, if it has several, keep a fenced source on air, and the other source needs
+  /// more than half. Release 0.5.0 counts the other way round, so every source must know of this.
+  bool does_half_hold_fence = false;
 
   [[nodiscard]] size_t size() const { return relays.size() + edges.size(); }
   [[nodiscard]] bool seats(Seat seat) const {
@@ -44,7 +47,8 @@ struct LeaseRoll {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.sources, self.relays, self.edges, self.author);
+    return std::tie(self.version, self.sources, self.relays, self.edges, self.author,
+                    self.does_half_hold_fence);
   }
 };
 

@@ -9,7 +9,7 @@ constexpr Duration kDrift = 2ms;
 constexpr Duration kAgesAgo = 1min;
 /// A source that is back so soon after it held the lease has cast only provisional votes since.
 constexpr Duration kQuickRestart = 500ms;
-/// That span and the error of a clock. It is also the time that a disk has to store a siding.
+/// That span and the error of a clock.
 constexpr Duration kProvisionalFor = kQuickRestart + 50ms;
 
 }  // namespace
@@ -25,7 +25,6 @@ LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
       promises_{.last_ends = now - kAgesAgo,
                 .others_end = now + (is_source_ ? kLongestTerm : kLeaseTerm) + kDrift,
                 .led_at = now},
-      sided_at_(now),
       started_at_(now) {}
 
 void LeaseVoter::note_last_call(const LastCall& last) {
@@ -33,7 +32,7 @@ void LeaseVoter::note_last_call(const LastCall& last) {
   const Duration term = last.call.term;
   // A source sides before it gives any firm vote across a fence, and only a later roll undoes that.
   const bool has_not_met =
-      last.was_fenced && last.call.roll == papers_.version() && !papers_.siding;
+      is_recalled_ && last.was_fenced && last.call.roll == papers_.version() && !papers_.siding;
   const bool is_timed = last.made_at != kNever;
   LocalTime ended_by = kNever;
   if (last.is_own) {
@@ -58,7 +57,7 @@ LocalTime LeaseVoter::free_for(NodeId source) const {
                                          : std::max(promises_.last_ends, promises_.others_end);
 }
 
-void LeaseVoter::take_side(LocalTime now, NodeId source, const Call& call) {
+void LeaseVoter::take_side(NodeId source, const Call& call) {
   if (!is_source_) {
     if (call.is_apart && call.roll > 0 && call.roll >= papers_.version() && papers_.is_briefed &&
         !papers_.siding)
@@ -69,7 +68,6 @@ void LeaseVoter::take_side(LocalTime now, NodeId source, const Call& call) {
   if ((!call.is_apart && !papers_.is_fenced) || (papers_.siding && papers_.siding->roll >= roll))
     return;
   papers_.siding = {source, roll};
-  sided_at_ = now;
 }
 
 LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at) {
@@ -78,8 +76,8 @@ LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, Loc
   started_at_.reset();
   promises_ = {source, std::max(promises_.last_ends, heard_at + term + kDrift), begins,
                promises_.led_at};
-  take_side(now, source, call);
-  const bool shows_siding = papers_.siding && (!is_source_ || now >= sided_at_ + kProvisionalFor);
+  take_side(source, call);
+  const bool shows_siding = papers_.siding && (!is_source_ || papers_.siding == stored_siding_);
   return {.epoch = call.epoch,
           .time = call.time,
           .begins_in = time_until(now, begins),
@@ -87,7 +85,8 @@ LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, Loc
           .is_briefed = papers_.is_briefed,
           .siding = shows_siding ? papers_.siding : std::nullopt,
           .is_provisional = is_source_ && (now < promises_.led_at + kProvisionalFor ||
-                                           (papers_.is_fenced && !shows_siding))};
+                                           (papers_.is_fenced && !shows_siding)),
+          .knows_half = is_source_};
 }
 
 }  // namespace lockstep

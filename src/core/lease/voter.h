@@ -18,6 +18,10 @@ inline constexpr Duration kLeaseTerm = 1s;
 /// Sources that are short of processor time give each other longer votes.
 inline constexpr Duration kLongestTerm = 3s;
 
+/// While the sources are in touch, a ballot only shows that the voter is there.
+inline constexpr Duration kIdleVoteEvery = 1s;
+inline constexpr Duration kVoteEvery = 200ms;
+
 /// A leader counts on the other source's vote for only so long, since that source must wait as long
 /// after a restart. The rest of the term lets it use a keyframe that comes a second after its
 /// start.
@@ -54,7 +58,7 @@ struct LeaseBallot {
   /// The version of the voter's roll.
   std::uint32_t roll = 0;
   bool is_briefed = false;
-  /// A source shows it only once it has had the time to store it.
+  /// A source shows it only once its disk has it.
   std::optional<Siding> siding;
   /// From a source: it is hot, or may be with its next pictures, and so may sign spares.
   bool may_stand_in = false;
@@ -62,10 +66,15 @@ struct LeaseBallot {
   std::uint64_t spares_until = 0;
   /// From a source: it could forget this vote in a restart.
   bool is_provisional = false;
+  /// From a source: its release goes by LeaseRoll::does_half_hold_fence.
+  bool knows_half = false;
+  /// From a source: it is not the feed's first.
+  bool is_standby = false;
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.begins_in, self.roll, self.is_briefed, self.siding,
-                    self.may_stand_in, self.spares_until, self.is_provisional);
+                    self.may_stand_in, self.spares_until, self.is_provisional, self.knows_half,
+                    self.is_standby);
   }
 };
 
@@ -106,6 +115,10 @@ class LeaseVoter {
 
   /// For a source, as long as it leads.
   void note_lead(LocalTime now) { promises_.led_at = now; }
+  /// Its papers are from its own disk, so they lack no siding that it has shown.
+  void note_recalled() { is_recalled_ = true; }
+  /// Its disk now has that.
+  void note_stored(const std::optional<Siding>& siding) { stored_siding_ = siding; }
   /// For a source, whose restart would otherwise cost the longest term.
   void note_last_call(const LastCall& last);
   /// Whether that could still free it sooner. It cannot after the first vote.
@@ -120,13 +133,13 @@ class LeaseVoter {
   }
 
  private:
-  void take_side(LocalTime now, NodeId source, const Call& call);
+  void take_side(NodeId source, const Call& call);
 
   LeasePapers& papers_;
   bool is_source_;
   Promises promises_;
-  /// At a start too, since the last program may not have stored its siding.
-  LocalTime sided_at_;
+  bool is_recalled_ = false;
+  std::optional<Siding> stored_siding_;
   /// Until it first votes.
   std::optional<LocalTime> started_at_;
 };

@@ -32,9 +32,11 @@ struct SlateClip;
 struct FeedHandover;
 class Directory;
 class Fanout;
+class HeldSeat;
 struct LineNote;
 class PathMeters;
 class Routes;
+class Voting;
 
 /// What a node asks of the host that it is part of.
 class NodeHost : public EventSink {
@@ -86,7 +88,7 @@ class Node {
  public:
   /// Only an edge needs an `output`.
   Node(const NodeSettings& settings, const FeedSettings& feed, FeedLinks& links, PathMeters& meters,
-       const SecretSeed& seed, NodeHost& host, FrameOutput* output, LocalTime now);
+       const SecretSeed& seed, NodeHost& host, HeldSeat& seat, FrameOutput* output, LocalTime now);
   ~Node();
   Node(const Node&) = delete;
   Node& operator=(const Node&) = delete;
@@ -136,9 +138,6 @@ class Node {
   [[nodiscard]] const SignedEpoch* signed_epoch() const;
   /// Tells a source of the newest signed epoch that it held before a restart.
   void recall(const SignedEpoch& signed_epoch);
-  // What it stores of the lease, as in Voting.
-  std::optional<Bytes> take_unsaved_papers();
-  void recall_papers(ByteView stored);
   /// Lets a source sign without the lease until it meets the other. Returns false if it has no
   /// need.
   bool override_lease(LocalTime now);
@@ -176,6 +175,8 @@ class Node {
   Directory& directory();
   /// The host sends for it, since all feeds share its lines.
   Fanout& fanout();
+  /// The host carries the calls and ballots that cannot go through the feed.
+  Voting& voting();
 
  private:
   class State;

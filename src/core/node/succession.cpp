@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "core/feed/ranking.h"
+
 namespace lockstep {
 namespace {
 
@@ -81,12 +83,9 @@ bool Succession::is_rival_of_live_leader(LocalTime now, const SignedEpoch& other
          now < context_.feed.beacon_rose_at() + kLeaseTerm;
 }
 
-// The smaller side of a split often has the higher epoch, and nothing to play.
 bool Succession::is_beaten(LocalTime now, const SignedEpoch& other) const {
-  const Leave theirs = other.beacon.body.leave;
   return is_rival_of_live_leader(now, other) &&
-         (theirs == Leave::kStalled ||
-          (theirs == Leave::kAwaited && context_.feed.beacon().leave == Leave::kFenced));
+         withstands(context_.feed.beacon().leave, other.beacon.body.leave);
 }
 
 // An edge that reaches both sides of a split can bring the other side's epoch, but not its frames.

@@ -180,7 +180,7 @@ std::vector<std::string> find_troubles(LocalTime now, const NodeParts& parts) {
                            : "the uplink leaves too little room for keyframes and repairs");
   }
   if (parts.source != nullptr && beacon.input != InputState::kOffAir) {
-    if (parts.source->gate().is_stalled()) found.emplace_back(kLacksLease);
+    if (parts.source->gate().is_stalled()) found.emplace_back(parts.source->gate().why_stalled());
     if (parts.source->gate().is_overridden()) found.emplace_back(kLeaseIsOverridden);
     find_input_troubles(now, parts, found);
   }

@@ -4,9 +4,6 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kReviewEvery = 100ms;
-/// While the sources are in touch, a ballot only shows that the voter is there.
-constexpr Duration kIdleVoteEvery = 1s;
-constexpr Duration kVoteEvery = 200ms;
 /// A source's own, and any node's while frames may be waiting for the first count.
 constexpr Duration kUrgentVoteEvery = 100ms;
 constexpr Duration kUrgentFor = 1500ms;
@@ -16,39 +13,21 @@ constexpr Duration kInviteEvery = 400ms;
 constexpr Duration kProposeEvery = 500ms;
 /// An edge probes a server that it does not need once a second.
 constexpr Duration kWayUnheard = 1300ms;
+/// Only a stolen key counts so high.
+constexpr std::uint32_t kAbsurdVersion = 1U << 31U;
 
 LeaseRoll::Source entry_for(const Certificate& source) { return {source.name, source.issued}; }
 
 }  // namespace
 
-Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, bool wins_ties,
-               LocalTime now)
+Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, HeldSeat& seat,
+               bool is_standby, LocalTime now)
     : context_(context),
       routes_(routes),
       puller_(puller),
-      wins_ties_(wins_ties),
-      voter_(papers_, context.role, now),
-      lease_(context.self, papers_, voter_, now) {}
-
-std::optional<Bytes> Voting::take_unsaved() {
-  const Summary summary{papers_.version(), papers_.is_briefed,
-                        papers_.siding,    papers_.previous.has_value(),
-                        papers_.is_fenced, papers_.is_overridden};
-  if (std::exchange(saved_, summary) == summary) return std::nullopt;
-  return encode_body(papers_);
-}
-
-void Voting::recall(ByteView stored) {
-  std::optional<LeasePapers> papers = decode_body<LeasePapers>(stored);
-  if (papers && papers->version() >= papers_.version()) papers_ = *std::move(papers);
-}
-
-bool Voting::is_genuine(const Signed<LeaseRoll>& roll) const {
-  // A roll outlasts its author's key, since it cannot be made again while the sources are apart.
-  const LeaseRoll& body = roll.body;
-  return was_admitted_as_source(body.author, context_.links) &&
-         !context_.links.is_revoked(body.author) && roll.is_by(body.author.key);
-}
+      seat_(seat),
+      lease_(context.self, is_standby, papers_, voter_, now),
+      started_at_(now) {}
 
 void Voting::peer_up(LocalTime now, const Peer& peer) {
   if (peer.role() == Role::kSource && papers_.roll)
@@ -56,15 +35,16 @@ void Voting::peer_up(LocalTime now, const Peer& peer) {
 }
 
 void Voting::handle_roll(Signed<LeaseRoll> roll) {
-  if (context_.role == Role::kSource && roll.body.version > papers_.version() && is_genuine(roll))
+  if (context_.role == Role::kSource && roll.body.version > papers_.version() &&
+      seat_.is_genuine(roll))
     lease_.learn(std::move(roll));
 }
 
 void Voting::handle_briefing(LocalTime now, const Briefing& briefing) {
   if (context_.role == Role::kSource) {
     if (briefing.roll) handle_roll(*briefing.roll);
-  } else if (!briefing.roll || is_genuine(*briefing.roll)) {
-    voter_.take(briefing);
+  } else {
+    seat_.take(briefing);
   }
   briefed_at_ = now;
   voted_at_ = kLongAgo;
@@ -83,8 +63,34 @@ void Voting::handle_from_node(LocalTime now, const Sender& sender, ByteView mess
   if (sender.role != Role::kSource)
     candidates_.hear(now, sender.id, sender.role, ballot && ballot->is_briefed);
   if (!ballot) return;
+  roll_call_.note_routed(now, sender.id);
   lease_.count(now, sender.id, sender.role, *ballot);
   brief(now, sender.id, lease_.briefing_for(now, sender.role, *ballot));
+}
+
+bool Voting::follows_other_than(LocalTime now, NodeId source) const {
+  return context_.feed.has_epoch() && routes_.leader()->id() != source &&
+         now < context_.feed.beacon_rose_at() + kLeaseTerm;
+}
+
+void Voting::call_by_link(LocalTime now, const RollCall::Caller& caller) {
+  const Call* call = context_.leading ? lease_.last_call() : nullptr;
+  if (call != nullptr && (papers_.roll || !lease_.sources_in_touch(now).empty()))
+    roll_call_.call(now, *call, context_.feed.beacon().leave, caller);
+}
+
+void Voting::handle_link_ballot(LocalTime now, const Peer& from, const LinkBallot& answer) {
+  if (!context_.leading || !roll_call_.has_called(from.id)) return;
+  if (answer.roll) handle_roll(*answer.roll);
+  candidates_.hear(now, from.id, from.role(), answer.ballot.is_briefed);
+  lease_.count(now, from.id, from.role(), answer.ballot);
+  roll_call_.brief(from.id, lease_.briefing_for(now, from.role(), answer.ballot));
+}
+
+bool Voting::is_to_wake(LocalTime now, NodeId relay) const {
+  return !context_.leading && papers_.roll &&
+         now >= std::max(started_at_, context_.feed.beacon_rose_at()) + kLeaseTerm &&
+         papers_.roll->body.seats(seat_of(relay));
 }
 
 void Voting::brief(LocalTime now, NodeId node, const std::optional<Briefing>& briefing) {
@@ -100,31 +106,78 @@ void Voting::tick(LocalTime now, std::optional<FrameNumber> spares_until) {
   if (!context_.leading && context_.feed.has_epoch()) vote(now, spares_until);
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
-  heed_revocations();
   if (context_.leading) keep_roll(now);
 }
 
-void Voting::heed_revocations() {
-  if (!papers_.roll) return;
-  if (context_.links.is_revoked(papers_.roll->body.author)) {
-    papers_ = {.is_briefed = papers_.is_briefed};
-    lease_.expect_roll(false);
+Signed<LeaseRoll> Voting::sign(LeaseRoll roll) const {
+  const Credentials& own = context_.links.credentials();
+  roll.author = own.certificate;
+  return Signed<LeaseRoll>::by(own.signing_key(), std::move(roll));
+}
+
+void Voting::note_last_epoch(const SignedEpoch& signed_epoch) {
+  const Certificate& leader = signed_epoch.epoch_start.body.source;
+  const Beacon& beacon = signed_epoch.beacon.body;
+  if (leader.id() != context_.self) {
+    last_leader_ = entry_for(leader);
+  } else if (beacon.roll == 0 && beacon.leave == Leave::kGiven) {
+    // It has already signed with nobody's leave, as the survivor of a pair does.
+    lease_.note_first_source_gone();
+  }
+}
+
+void Voting::heed(LocalTime now, const Fates& fates) {
+  if (!papers_.roll) {
+    if (last_leader_ && fates.is_revoked(*last_leader_)) lease_.note_first_source_gone();
     return;
   }
-  if (context_.role != Role::kSource) return;
-  std::set<NodeId> revoked;
-  for (const LeaseRoll::Source& source : papers_.roll->body.sources) {
-    if (context_.links.is_revoked({.name = source.name, .issued = source.issued}))
-      revoked.insert(source.id());
+  const bool is_orphan = context_.links.is_revoked(papers_.roll->body.author);
+  if (is_orphan && papers_.version() >= kAbsurdVersion) {
+    papers_ = {};
+    return lease_.expect_roll(false);
   }
-  lease_.set_revoked(std::move(revoked));
+  // One that has left may not know it, so it must first be unable to win most of the seats. A
+  // source that is new to the feed has only the plan's word to go by.
+  const bool holds_it_off = (papers_.is_fenced || papers_.is_overridden) && lease_.horizon(now) &&
+                            lease_.sources_in_touch(now).empty();
+  const bool can_dismiss = holds_it_off || lease_.is_stranger();
+  std::set<NodeId> gone;
+  for (const auto* roll : {&papers_.previous, &papers_.roll}) {
+    if (!*roll) continue;
+    for (const LeaseRoll::Source& source : (*roll)->body.sources) {
+      gone.erase(source.id());
+      if (fates.is_revoked(source) ||
+          (can_dismiss && source.id() != context_.self && fates.has_left(source)))
+        gone.insert(source.id());
+    }
+  }
+  lease_.set_gone(std::move(gone));
+  if (context_.links.is_revoked(context_.links.credentials().certificate)) return;
+  if (papers_.roll->body.sources.size() > 1 && !lease_.is_stranger() && !lease_.is_needed()) {
+    go_on_alone();
+  } else if (is_orphan) {
+    // No node would take it from a revoked author.
+    papers_.roll = sign(papers_.roll->body);
+  }
+}
+
+void Voting::go_on_alone() {
+  LeaseRoll roll = papers_.roll->body;
+  // The next version may be one that the other source has proposed.
+  roll.version += 2;
+  roll.sources = {entry_for(context_.links.credentials().certificate)};
+  lease_.learn(sign(std::move(roll)));
+  lease_.set_gone({});
+  lease_.note_first_source_gone();
+  papers_.is_overridden = false;
 }
 
 bool Voting::is_to_vote(LocalTime now, const Call& call) {
   if (context_.role != Role::kSource) {
-    const bool is_seated = papers_.roll && papers_.roll->body.seats(seat_of(context_.self));
-    return is_seated || now < briefed_at_ + kCandidateFor;
+    seat_.hear_version(call.roll);
+    return seat_.is_seated() || now < briefed_at_ + kCandidateFor;
   }
+  note_last_epoch(context_.feed.signed_epoch());
   const Certificate& leader = *routes_.leader();
   const Beacon& beacon = context_.feed.beacon();
   lease_.expect_roll(!papers_.roll && beacon.roll > 0 && !context_.feed.is_former(leader));
@@ -169,7 +222,7 @@ void Voting::vote(LocalTime now, std::optional<FrameNumber> spares_until) {
 
   LeaseBallot ballot = voter_.vote(now, leader.id(), call, heard_at);
   if (is_source) {
-    lease_.amend_own(now, call, ballot);
+    lease_.amend_own(now, leader.id(), call, ballot);
     ballot.may_stand_in = spares_until.has_value();
     ballot.spares_until = spares_until.value_or(0);
   }
@@ -199,57 +252,42 @@ std::vector<NodeId> Voting::ways(LocalTime now, NodeId leader) const {
   return found;
 }
 
-std::optional<LeaseRoll> Voting::next_roll(LocalTime now, std::span<const NodeId> mute) const {
+std::optional<LeaseRoll> Voting::next_roll(LocalTime now) const {
   LeaseRoll roll{.version = papers_.version() + 1,
-                 .author = context_.links.credentials().certificate};
+                 .does_half_hold_fence = lease_.do_all_know_half(now)};
   for (const NodeId source : lease_.sources_in_touch(now)) {
     if (const Certificate* other = routes_.certificate_of(source))
       roll.sources.push_back(entry_for(*other));
   }
-  roll.sources.insert(wins_ties_ ? roll.sources.begin() : roll.sources.end(),
-                      entry_for(roll.author));
-  const LeaseRoll none;
-  const LeaseRoll& last = papers_.roll ? papers_.roll->body : none;
-  if (last.size() == 0 && !mute.empty()) {
-    // A feed's first takers are seated together.
-    if (now < mute_since_ + kCandidateFor) return std::nullopt;
-    // Nodes of release 0.4.0 never vote, and the rest must not decide for them. A roll that lists
-    // no sources binds none.
-    const auto can_vote = [this](NodeId node) {
-      const Peer* peer = context_.links.find(node);
-      return peer != nullptr && peer->can_vote;
-    };
-    if (!std::ranges::all_of(mute, can_vote)) {
-      roll.sources.clear();
-      return last.sources.empty() ? std::nullopt : std::optional(std::move(roll));
-    }
-  }
+  roll.sources.insert(lease_.is_standby() ? roll.sources.end() : roll.sources.begin(),
+                      entry_for(context_.links.credentials().certificate));
   candidates_.fill(roll);
-  // Between matches the last takers keep their seats. Before the first, the roll has no seats,
-  // unless a node of 0.4.0 could become a taker.
-  if (roll.size() == 0 &&
-      (last.size() > 0 || !std::ranges::all_of(context_.links.peers(), &Peer::can_vote)))
-    return std::nullopt;
-  const bool is_same =
-      last.sources == roll.sources && last.relays == roll.relays && last.edges == roll.edges;
-  return is_same && !lease_.has_sidings() ? std::nullopt : std::optional(std::move(roll));
+  if (!papers_.roll) return roll;
+  const LeaseRoll& last = papers_.roll->body;
+  // While no voter runs, the last keep their seats.
+  if (roll.size() == 0) std::tie(roll.relays, roll.edges) = std::tie(last.relays, last.edges);
+  const auto substance = [](const LeaseRoll& one) {
+    return std::tie(one.sources, one.relays, one.edges, one.does_half_hold_fence);
+  };
+  if (substance(roll) == substance(last) && !lease_.has_sidings()) return std::nullopt;
+  return roll;
 }
 
 void Voting::keep_roll(LocalTime now) {
   candidates_.forget_silent(now);
   if (!lease_.is_needed() && lease_.sources_in_touch(now).empty()) return;
-  const std::vector<NodeId> mute = candidates_.mute();
-  mute_since_ = mute.empty() ? kNever : std::min(mute_since_, now);
   if (now >= invited_at_ + kInviteEvery) {
     invited_at_ = now;
-    for (const NodeId node : mute) brief(now, node, lease_.briefing_for(now, Role::kEdge));
+    for (const NodeId node : candidates_.to_invite(papers_))
+      brief(now, node, lease_.briefing_for(now, Role::kEdge));
   }
-  if (now < proposed_at_ + kProposeEvery || !lease_.may_propose(now)) return;
-  std::optional<LeaseRoll> roll = next_roll(now, mute);
+  // Until there are seats, no standby can be elected.
+  if ((lease_.has_voters() && now < proposed_at_ + kProposeEvery) || !lease_.may_propose(now))
+    return;
+  std::optional<LeaseRoll> roll = next_roll(now);
   if (!roll) return;
   proposed_at_ = now;
-  lease_.propose(
-      now, Signed<LeaseRoll>::by(context_.links.credentials().signing_key(), *std::move(roll)));
+  lease_.propose(now, sign(*std::move(roll)));
   for (const NodeId source : lease_.sources_in_touch(now))
     brief(now, source, lease_.briefing_for(now, Role::kSource));
 }

@@ -22,7 +22,8 @@ void Gate::resign() {
 
 void Gate::review_override() {
   if (std::exchange(was_overridden_, is_overridden()) && !is_overridden())
-    events_.report({Severity::kInfo, "lease", "the sources have met, which ends `take-lease`"});
+    events_.report({Severity::kInfo, "lease",
+                    "the sources have met, or the other is gone, which ends `take-lease`"});
 }
 
 std::optional<LocalTime> Gate::note_answer(LocalTime now, std::optional<LocalTime> horizon) {
@@ -78,8 +79,18 @@ bool Gate::review(LocalTime now) {
   if (is_stalled_ || now < shut_at_ + kStalledAfter) return false;
   is_stalled_ = true;
   succeeds_level_ = false;
-  events_.report({Severity::kError, "no_lease", std::string(kLacksLease)});
+  events_.report({Severity::kError, "no_lease", std::string(why_stalled())});
   return true;
+}
+
+std::string_view Gate::why_stalled() const {
+  return lease_.is_stranger()
+             ? "this source signs nothing, since it has yet to meet the feed's other source; if "
+               "that is surely not on air, run `lockstep take-lease` here"
+             : "this source signs nothing, since it hears neither the other source nor enough "
+               "nodes "
+               "to hold the lease; if the other source is surely not on air, run `lockstep "
+               "take-lease` here";
 }
 
 bool Gate::override_lease(LocalTime now) {

@@ -63,6 +63,7 @@ class Gate {
   /// While leading. Returns true once for each stall, as that begins.
   bool review(LocalTime now);
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  [[nodiscard]] std::string_view why_stalled() const;
   [[nodiscard]] bool is_overridden() const { return lease_.is_overridden(); }
   /// Returns false if there is nothing to override, as it holds the lease.
   bool override_lease(LocalTime now);
@@ -93,9 +94,6 @@ class Gate {
   bool was_overridden_ = false;
 };
 
-inline constexpr std::string_view kLacksLease =
-    "this source signs nothing, since it hears neither the other source nor enough nodes to hold "
-    "the lease; if the other source is surely not on air, run `lockstep take-lease` here";
 inline constexpr std::string_view kLeaseIsOverridden =
     "this source signs without the lease, by `lockstep take-lease`, until it meets the other "
     "source";
