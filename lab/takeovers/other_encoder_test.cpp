@@ -174,6 +174,10 @@ TEST(Takeover, AStandbyThatHasComparedNothingWaitsForAKeyframeThoughTheStampsAgr
   for (const int dies_at : {kTrouble, kTrouble + 7, kTrouble + 19}) {
     Site site;
     site.standby.input = encode_frames(2, 10s, 800);
+    // The sources meet before the leader's encoder starts.
+    site.source.arrivals = losing([](int frame) { return frame < kTrouble / 2; });
+    site.standby.arrivals = site.source.arrivals;
+    site.run_until((kTrouble / 2) - 1);
     site.isolate(site.standby);
     site.run_until(dies_at);
     site.cuts.clear();
