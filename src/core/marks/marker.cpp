@@ -22,6 +22,8 @@ constexpr Duration kStandbysMargin = 8s;
 /// One more of a first source's margins could add up to a standby's single one.
 constexpr int kMostMarginsUnheard = 3;
 constexpr std::uint64_t kLongestJump = 30'000;
+/// Edges may play nothing between jumps that are closer, so receivers see their sum.
+constexpr Duration kJumpsAddUpWithin = 2s;
 constexpr StreamTime kHeadStart = 10s;
 /// With each news. The last to get through before a split can be seconds old.
 constexpr Duration kLeadFallsBy = 50ms;
@@ -320,6 +322,7 @@ bool Marker::may_have_moved_unseen(size_t index, double bits_per_second) const {
 
 void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
   Numbering& own = recent_[index].numbers;
+  if (own.clock.capture > jumped_at_ + kJumpsAddUpWithin) jumped_ = 0;
   if (std::exchange(is_cutting_in_, false) && last_heard_) {
     take_over_from(*last_heard_, index, /*were_ours_played=*/false);
     const Duration elapsed =
@@ -332,6 +335,8 @@ void Marker::commit_entry(size_t index, double bits_per_second, bool is_alone) {
           most_datagrams(bits_per_second, elapsed) + most_moved_unheard(bits_per_second);
       own.counts.raise_to(last_heard_->counts.plus(std::min(reach, kLongestJump)));
     }
+    jumped_ = own.counts.datagrams - last_heard_->counts.datagrams;
+    jumped_at_ = own.clock.capture;
     unmatched_.clear();
   }
   if (is_taking_over_) keep_stamps_rising(index);
@@ -373,11 +378,16 @@ void Marker::move_above_others(size_t index, double bits_per_second, bool is_alo
   // Another source that is in touch has lent whatever it had.
   if (own.shortfall && (own.shortfall->is_known || ((has_peer_ || is_apart_) && is_alone))) {
     const auto lost = std::chrono::duration_cast<Duration>(own.shortfall->time);
-    const bool needs_margin = !std::exchange(is_apart_, true) || own.shortfall->is_known;
-    margins_unheard_ += static_cast<int>(needs_margin);
-    counts = needs_margin
-                 ? beyond(counts, lost + others_lead_, bits_per_second)
-                 : counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));
+    const Numbering::Counts with_margin = beyond(counts, lost + others_lead_, bits_per_second);
+    const std::uint64_t jumped = jumped_ + with_margin.datagrams - counts.datagrams;
+    if ((!std::exchange(is_apart_, true) && jumped <= kLongestJump) || own.shortfall->is_known) {
+      ++margins_unheard_;
+      counts = with_margin;
+      jumped_ = jumped;
+      jumped_at_ = own.clock.capture;
+    } else {
+      counts = counts.plus(std::min(most_datagrams(bits_per_second, lost), kLongestJump));
+    }
   }
   // A source that is apart moves at each loss, and no beacon may have told of its last moves.
   if (std::exchange(may_be_outrun_, false)) {

@@ -158,6 +158,9 @@ class Marker {
   bool is_apart_ = false;
   /// How many margins it has moved by since another source was last heard.
   int margins_unheard_ = 0;
+  /// The sum of its latest cut and margins, and the capture time of the last of them.
+  std::uint64_t jumped_ = 0;
+  FeedTime jumped_at_{};
   bool is_cutting_in_ = false;
   bool must_move_above_ = false;
 };
