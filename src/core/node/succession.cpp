@@ -85,7 +85,7 @@ bool Succession::is_rival_of_live_leader(LocalTime now, const SignedEpoch& other
 
 bool Succession::is_beaten(LocalTime now, const SignedEpoch& other) const {
   return is_rival_of_live_leader(now, other) &&
-         withstands(context_.feed.beacon().leave, other.beacon.body.leave);
+         withstands(context_.feed.beacon(), other.beacon.body.leave);
 }
 
 // An edge that reaches both sides of a split can bring the other side's epoch, but not its frames.

@@ -185,7 +185,8 @@ void Source::hear(LocalTime now, const PeerNews& news) {
 void Source::yield(LocalTime now) {
   // A source that led while it was cut off, from the encoder too, has nothing to offer.
   const Feed& feed = context_.feed;
-  const bool is_outranking = std::is_gt(rank_beside(now, feed.beacon()));
+  const bool is_outranking =
+      std::is_gt(rank_beside(now, feed.beacon())) && !cannot_be_unseated(feed.beacon());
   const bool alone_has_input =
       feed.beacon().input != InputState::kReceiving && input_status(now).receiving;
   if (context_.leading && !gate_.is_stalled() && feed.streams().size() > 1 &&
@@ -218,6 +219,7 @@ void Source::follow(LocalTime now, std::string_view reason) {
     line_.forget();
   }
   spare_signer_.stop();
+  alone_has_pictures_since_ = kNever;
   if (context_.leading || !is_own_epoch()) gate_.resign();
   watch_.follow(now, context_.feed.frontier(), context_.leading);
   if (!std::exchange(context_.leading, false)) return;
@@ -335,8 +337,10 @@ bool Source::advance(LocalTime now, bool may_lead) {
 }
 
 void Source::review_epoch(LocalTime now) {
-  if (leading().must_move_above && now > deferred_to_.second + kLongestAnswer &&
-      (!is_rival_better_ || (input_status(now).receiving && !gate_.is_stalled()))) {
+  const bool may_move = now > deferred_to_.second + kLongestAnswer &&
+                        (!is_rival_better_ || (input_status(now).receiving && !gate_.is_stalled()));
+  // In a rival's epoch it cannot wait, since it would publish there.
+  if (leading().must_move_above && (may_move || !is_own_epoch())) {
     open_epoch(now, next_epoch(), epoch_start().timeline, "a node holds a newer record");
   } else if (epoch_start().source.signature != context_.links.credentials().certificate.signature) {
     open_epoch(now, next_epoch(), epoch_start().timeline, "this source has a new key");
@@ -444,7 +448,9 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
   const bool is_slow = inflow_.is_under(kLeastShare, kSilence);
   watch_.note_freeze(freezes_.last(now));
   watch_.observe(now, context_.feed.frontier(), /*is_flowing=*/!is_slow);
+  const bool has_only_pictures = alone_has_pictures(now);
 
+  if (would_take_lead_back(now, offers_slate)) return std::nullopt;
   // Frames that were stamped now would be played early or late at every site.
   if (clock_.is_behind_queue(now) && !time_by_encoder(now)) return std::nullopt;
 
@@ -474,22 +480,36 @@ std::optional<std::string_view> Source::watch_leader(LocalTime now) {
                                                      : feed.frontier().holes >= kSilence && is_slow,
        .room = context_.room_to_lead,
        .alone_has_pictures =
-           alone_has_pictures(now) ||
+           has_only_pictures ||
            (offers_slate && feeds_slate() == SlateState::kNoClip && feed.beacon().lacks_pictures),
-       // A leader that is still fenced would move above us each time that we took over. Its fence
-       // ends once we have followed it for a moment.
-       .could_mend_loss = could_mend_leaders_loss(now) && feed.beacon().leave != Leave::kFenced,
+       .could_mend_loss = could_mend_leaders_loss(now),
        .alone_holds_slate = is_slate_held() && offers_slate && feed.beacon().slate_by &&
                             std::is_gt(rank_beside(now, feed.beacon()))});
 }
 
-bool Source::alone_has_pictures(LocalTime now) const {
-  if (!context_.feed.has_epoch() || !context_.feed.beacon().lacks_pictures ||
-      !placement_.has_another_encoder()) {
+bool Source::would_take_lead_back(LocalTime now, bool offers_slate) const {
+  const Feed& feed = context_.feed;
+  if (!feed.has_epoch() || is_own_epoch() || now >= feed.beacon_rose_at() + kSilence) return false;
+  const Beacon& leader = feed.beacon();
+  const bool outranks =
+      std::is_lt(rank_beside(now, leader)) && (!offers_slate || rank_of(leader) > Rank::kOnSlate);
+  return cannot_be_unseated(leader) || (outranks && is_signing(leader.leave));
+}
+
+bool Source::alone_has_pictures(LocalTime now) {
+  const Feed& feed = context_.feed;
+  if (!feed.has_epoch() || !feed.beacon().lacks_pictures || own_rank(now) != Rank::kOnInput ||
+      !(placement_.has_another_encoder() || intake_.has_stamped_video())) {
+    alone_has_pictures_since_ = kNever;
     return false;
   }
-  const InputStatus input = framer_.status(now);
-  return input.receiving && !input.lacks_pictures();
+  alone_has_pictures_since_ = std::min(alone_has_pictures_since_, now);
+  // One encoder's pictures stop and come back at both sources, but not at one moment. Only pictures
+  // can show whether the encoders differ, and a source that has just started has seen none air.
+  const Duration lag = placement_.has_another_encoder() ? 0s
+                       : placement_.match().pair        ? Ledger::kMemory
+                                                        : 2 * kLongestAnswer;
+  return now >= alone_has_pictures_since_ + lag;
 }
 
 bool Source::has_others_spares(LocalTime now) const {

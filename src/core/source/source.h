@@ -10,6 +10,7 @@
 #include <compare>
 
 #include "core/base/freeze_watch.h"
+#include "core/feed/ranking.h"
 #include "core/source/clock_check.h"
 #include "core/source/input_loans.h"
 #include "core/source/leader_watch.h"
@@ -89,9 +90,6 @@ class Source : EventSink {
   }
 
  private:
-  /// Of two leaders that meet, the higher stays, whichever has the higher epoch.
-  enum class Rank : std::uint8_t { kNoPictures, kOnSlate, kOnInput, kHoldsSlate };
-
   /// When the other source last spoke and last told of its input's pictures, and its last numbers.
   struct OtherSource {
     LocalTime heard_at = kLongAgo;
@@ -147,7 +145,11 @@ class Source : EventSink {
   [[nodiscard]] bool is_catching_up(LocalTime now) const;
   /// Whether our input is far ahead, and by the feed's times the leader's next frame is not due.
   [[nodiscard]] bool is_ahead_of_leader(LocalTime now) const;
-  [[nodiscard]] bool alone_has_pictures(LocalTime now) const;
+  /// Whether the leader, which is heard, would. No reason to lead counts then.
+  [[nodiscard]] bool would_take_lead_back(LocalTime now, bool offers_slate) const;
+  /// Whether our input has had pictures for so long, and the leader's none, that no lag explains
+  /// it.
+  [[nodiscard]] bool alone_has_pictures(LocalTime now);
   /// Whether another source is signing spares just now.
   [[nodiscard]] bool has_others_spares(LocalTime now) const;
   /// After a restart, the feed's time by the encoder's time stamps, which have run on meanwhile.
@@ -218,10 +220,8 @@ class Source : EventSink {
   [[nodiscard]] bool is_slate_due(LocalTime now);
   /// While following: whether our slate is as good as input, should the leader's frames stop.
   [[nodiscard]] bool could_lead_with_slate(LocalTime now) const;
-  [[nodiscard]] static Rank rank_of(const Beacon& beacon);
   /// Never more than its next beacon will show, or two leaders could each outrank the other.
   [[nodiscard]] Rank own_rank(LocalTime now) const;
-  /// Equal unless one of the two shows a slate.
   [[nodiscard]] std::strong_ordering rank_beside(LocalTime now, const Beacon& other) const;
   void advance_slate(LocalTime now);
   /// While following: gives up our place in the leader's counts whenever its slate has moved on.
@@ -283,6 +283,7 @@ class Source : EventSink {
   bool is_clip_awaited_ = false;
   /// When this source last could have led with its slate.
   LocalTime slate_offered_at_ = kLongAgo;
+  LocalTime alone_has_pictures_since_ = kNever;
   LocalTime slate_commanded_at_ = kLongAgo;
   std::optional<FeedTime> slate_followed_until_;
   bool changed_epoch_ = false;

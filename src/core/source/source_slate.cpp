@@ -74,14 +74,7 @@ bool Source::could_lead_with_slate(LocalTime now) const {
   return leader_cannot && has_input_failed(now);
 }
 
-Source::Rank Source::rank_of(const Beacon& beacon) {
-  if (beacon.slate == SlateState::kHeld) return Rank::kHoldsSlate;
-  if (is_up(beacon.slate)) return Rank::kOnSlate;
-  const bool has_pictures = beacon.input == InputState::kReceiving && !beacon.lacks_pictures;
-  return has_pictures ? Rank::kOnInput : Rank::kNoPictures;
-}
-
-Source::Rank Source::own_rank(LocalTime now) const {
+Rank Source::own_rank(LocalTime now) const {
   if (is_slate_held() && slate_.has_clip()) return Rank::kHoldsSlate;
   if (is_up(own_slate(now))) return slate_.has_clip() ? Rank::kOnSlate : Rank::kNoPictures;
   const InputStatus input = input_status(now);
@@ -91,8 +84,6 @@ Source::Rank Source::own_rank(LocalTime now) const {
 }
 
 std::strong_ordering Source::rank_beside(LocalTime now, const Beacon& other) const {
-  if (!is_slate_held() && !slate_.is_up() && !is_up(other.slate))
-    return std::strong_ordering::equal;
   const Beacon own{.slate = own_rank(now) == Rank::kHoldsSlate ? SlateState::kHeld : own_slate(now),
                    .slate_by = context_.policy.notices.binding(kNever)};
   const bool is_stale = own.slate_beside(other) != own.slate;
