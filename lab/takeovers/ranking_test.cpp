@@ -106,6 +106,16 @@ TEST_P(Ranking, LeavesTheLeadWithASourceThatHasPictures) {
   }
 }
 
+TEST(TwoEncoders, TheStandbyLeadsIfTheFirstHasHadNoPicturesSinceItsStart) {
+  TwoCameras set(1, /*is_one_encoder=*/false);
+  for (auto& host : set.studio.hosts) host.reset();
+  set.encoder_of(0).has_video = false;
+  set.run_for(1s);
+  for (size_t place = 0; place < Studio::kHosts; ++place) set.studio.start(place);
+  set.run_for(20s);
+  EXPECT_GE(set.count_pictures(), 49) << set.story();
+}
+
 TEST(OneEncoder, ThatRegainsItsPicturesCausesNoTakeoverByAStandbyThatHasSeenNone) {
   TwoCameras set(1, /*is_one_encoder=*/true);
   set.studio.hosts[1].reset();

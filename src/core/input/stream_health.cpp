@@ -137,7 +137,7 @@ void StreamHealth::follow_tables() {
   const ts::Program* program = tables_.main_program();
   const bool is_first = std::ranges::none_of(
       before, [](const auto& entry) { return entry.second.stream.has_value(); });
-  if (is_first && program != nullptr) has_had_pictures_ = static_cast<bool>(program->video());
+  if (is_first && program != nullptr && !program->video()) has_had_pictures_ = false;
 }
 
 // 1.4. A packet may come twice, but then with the same payload.

@@ -27,7 +27,7 @@ class StreamHealth {
   [[nodiscard]] const StreamErrors& errors() const { return errors_; }
   /// For how long the stream has run on since a picture was due, or since its start.
   [[nodiscard]] Duration time_without_pictures() const;
-  /// Whether it has had pictures, or its sender's first tables say that it is to have them.
+  /// Whether it has had pictures. A new sender's tables may say that it will have none.
   [[nodiscard]] bool has_had_pictures() const { return has_had_pictures_; }
 
  private:

@@ -50,7 +50,6 @@ class Set {
     member.clock = std::chrono::seconds(random.below(10'000));
     member.papers = disk;
     member.voter.emplace(member.papers, role_of(node), now_at(node));
-    if (disk.roll) member.voter->note_recalled();
     member.lease.emplace(id_of(node), /*is_standby=*/node == 1, member.papers, *member.voter,
                          now_at(node));
     member.lease->expect_roll(has_roll_);

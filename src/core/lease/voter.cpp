@@ -32,7 +32,7 @@ void LeaseVoter::note_last_call(const LastCall& last) {
   const Duration term = last.call.term;
   // A source sides before it gives any firm vote across a fence, and only a later roll undoes that.
   const bool has_not_met =
-      is_recalled_ && last.was_fenced && last.call.roll == papers_.version() && !papers_.siding;
+      last.was_fenced && last.call.roll == papers_.version() && !papers_.siding;
   const bool is_timed = last.made_at != kNever;
   LocalTime ended_by = kNever;
   if (last.is_own) {

@@ -115,8 +115,6 @@ class LeaseVoter {
 
   /// For a source, as long as it leads.
   void note_lead(LocalTime now) { promises_.led_at = now; }
-  /// Its papers are from its own disk, so they lack no siding that it has shown.
-  void note_recalled() { is_recalled_ = true; }
   /// Its disk now has that.
   void note_stored(const std::optional<Siding>& siding) { stored_siding_ = siding; }
   /// For a source, whose restart would otherwise cost the longest term.
@@ -138,7 +136,6 @@ class LeaseVoter {
   LeasePapers& papers_;
   bool is_source_;
   Promises promises_;
-  bool is_recalled_ = false;
   std::optional<Siding> stored_siding_;
   /// Until it first votes.
   std::optional<LocalTime> started_at_;

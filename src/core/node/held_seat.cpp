@@ -58,9 +58,7 @@ std::optional<Bytes> HeldSeat::take_unsaved() {
 
 void HeldSeat::recall(ByteView stored) {
   std::optional<LeasePapers> papers = decode_body<LeasePapers>(stored);
-  if (!papers || papers->version() < papers_.version()) return;
-  papers_ = *std::move(papers);
-  voter_.note_recalled();
+  if (papers && papers->version() >= papers_.version()) papers_ = *std::move(papers);
 }
 
 }  // namespace lockstep
