@@ -23,6 +23,7 @@ Duration Lease::term() const {
 Call Lease::call(LocalTime now, std::uint64_t epoch, FeedTime time) {
   while (!calls_.empty() && now > calls_.front().second + kLongestTerm) calls_.pop_front();
   review_fence(now);
+  if (horizon(now)) voter_.note_held(now);
   const Call call{epoch, time, is_needed() ? papers_.version() : 0,
                   is_apart(now) || is_meeting(now), term()};
   calls_.emplace_back(call, now);

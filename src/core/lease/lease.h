@@ -29,7 +29,7 @@ namespace lockstep {
 class Lease {
  public:
   /// `voter` is this source's own, by which it votes while it follows.
-  Lease(NodeId self, bool is_standby, LeasePapers& papers, const LeaseVoter& voter, LocalTime now)
+  Lease(NodeId self, bool is_standby, LeasePapers& papers, LeaseVoter& voter, LocalTime now)
       : self_(self),
         is_standby_(is_standby),
         fears_first_source_(is_standby),
@@ -146,7 +146,7 @@ class Lease {
   bool is_standby_;
   bool fears_first_source_;
   LeasePapers& papers_;
-  const LeaseVoter& voter_;
+  LeaseVoter& voter_;
   /// How long the other sources' answers have lately taken.
   Duration answer_time_{};
   /// The recent ones, and when each was made.

@@ -87,11 +87,10 @@ class Set {
         mail_.extract(mail_.begin()).mapped()();
       for (size_t source = 0; source < kSources; ++source) {
         Member& member = nodes[source];
-        if (member.leads) member.voter->note_lead(now_at(source));
         if (member.leads && now_ % 100ms == 0ms) call(source);
         member.unstored.push_back(member.papers);
         if (std::ssize(member.unstored) <= disk_time / kStep) continue;
-        member.unstored.pop_front();
+        member.unstored.erase(member.unstored.begin(), member.unstored.end() - (disk_time / kStep));
         member.voter->note_stored(member.unstored.front().siding);
       }
       check();
@@ -323,6 +322,17 @@ TEST_F(TwelveVoters, AMeetingOfTheSourcesEndsTheFence) {
   EXPECT_TRUE(set_.holds(1));
 }
 
+TEST_F(TwelveVoters, ALeaderWhoseLeaseRanOutLongAgoEndsTheFenceAsSoonAsItsDiskAllows) {
+  set_.disk_time = 40ms;
+  set_.longest_delay = 10ms;
+  split_off(12);
+  ASSERT_TRUE(set_.nodes[1].papers.is_fenced);
+  set_.nodes[0].leads = false;
+  set_.move(0, kEnd, 1);
+  set_.run_for(460ms);
+  EXPECT_FALSE(set_.nodes[1].papers.is_fenced);
+}
+
 TEST_F(TwelveVoters, AnOverrideLastsUntilTheSourcesMeet) {
   set_.move(1, kEnd, 0);
   set_.run_for(3s);
@@ -364,7 +374,7 @@ TEST(Lease, ARollWhoseAuthorLostTheLeadAtOnceStillReachesEveryNode) {
 
 TEST(Lease, ARollAgreedByAProvisionalVoteLeavesTheHorizonAtTheLastSigning) {
   LeasePapers papers;
-  const LeaseVoter voter(papers, Role::kSource, LocalTime{});
+  LeaseVoter voter(papers, Role::kSource, LocalTime{});
   Lease lease(id_of(1), /*is_standby=*/false, papers, voter, LocalTime{});
   lease.propose(LocalTime{10s},
                 {.body = {.version = 1, .sources = {{.name = name_of(0)}, {.name = name_of(1)}}}});
@@ -403,7 +413,7 @@ TEST(Lease, AQuickRestartSavesTheWaitOnlyIfTheSourceHeldTheLease) {
 
 TEST(Lease, OnlyTheFirstSourceNeedsNobodysLeaveBeforeTheSourcesHaveMet) {
   LeasePapers papers;
-  const LeaseVoter voter(papers, Role::kSource, LocalTime{});
+  LeaseVoter voter(papers, Role::kSource, LocalTime{});
   EXPECT_EQ(Lease(id_of(0), false, papers, voter, {}).horizon(LocalTime{}), kLongAgo);
   EXPECT_EQ(Lease(id_of(1), true, papers, voter, {}).horizon(LocalTime{1h}), std::nullopt);
 }
@@ -411,7 +421,7 @@ TEST(Lease, OnlyTheFirstSourceNeedsNobodysLeaveBeforeTheSourcesHaveMet) {
 TEST(Lease, AStandbyWithNoRollHoldsItByTheFirstSourcesVoteAndByNoOtherStandbys) {
   for (const bool is_standby : {false, true}) {
     LeasePapers papers;
-    const LeaseVoter voter(papers, Role::kSource, LocalTime{});
+    LeaseVoter voter(papers, Role::kSource, LocalTime{});
     Lease lease(id_of(1), true, papers, voter, LocalTime{});
     const LocalTime now{10s};
     const Call call = lease.call(now, 1, {});

@@ -24,7 +24,7 @@ LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
       is_source_(role == Role::kSource),
       promises_{.last_ends = now - kAgesAgo,
                 .others_end = now + (is_source_ ? kLongestTerm : kLeaseTerm) + kDrift,
-                .led_at = now},
+                .held_at = now},
       started_at_(now) {}
 
 void LeaseVoter::note_last_call(const LastCall& last) {
@@ -75,7 +75,7 @@ LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, Loc
   const Duration term = is_source_ ? call.term : kLeaseTerm;
   started_at_.reset();
   promises_ = {source, std::max(promises_.last_ends, heard_at + term + kDrift), begins,
-               promises_.led_at};
+               promises_.held_at};
   take_side(source, call);
   const bool shows_siding = papers_.siding && (!is_source_ || papers_.siding == stored_siding_);
   return {.epoch = call.epoch,
@@ -84,7 +84,7 @@ LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, Loc
           .roll = papers_.version(),
           .is_briefed = papers_.is_briefed,
           .siding = shows_siding ? papers_.siding : std::nullopt,
-          .is_provisional = is_source_ && (now < promises_.led_at + kProvisionalFor ||
+          .is_provisional = is_source_ && (now < promises_.held_at + kProvisionalFor ||
                                            (papers_.is_fenced && !shows_siding)),
           .knows_half = is_source_};
 }

@@ -93,11 +93,11 @@ struct Promises {
   LocalTime last_ends{};
   /// Of those for all other sources.
   LocalTime others_end{};
-  /// Of a source: when it last led, or else started.
-  LocalTime led_at = kLongAgo;
+  /// Of a source: when it last called as the holder, or else started.
+  LocalTime held_at = kLongAgo;
 
   static auto fields(auto& self) {
-    return std::tie(self.last_source, self.last_ends, self.others_end, self.led_at);
+    return std::tie(self.last_source, self.last_ends, self.others_end, self.held_at);
   }
 };
 
@@ -113,8 +113,8 @@ class LeaseVoter {
   /// When its votes for all sources but that one end.
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
-  /// For a source, as long as it leads.
-  void note_lead(LocalTime now) { promises_.led_at = now; }
+  /// For a source, at each call that it makes while it holds the lease.
+  void note_held(LocalTime now) { promises_.held_at = now; }
   /// Its disk now has that.
   void note_stored(const std::optional<Siding>& siding) { stored_siding_ = siding; }
   /// For a source, whose restart would otherwise cost the longest term.

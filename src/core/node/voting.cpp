@@ -102,7 +102,6 @@ void Voting::tick(LocalTime now, std::optional<FrameNumber> spares_until) {
   if (std::exchange(leads_, context_.leading) != context_.leading) {
     candidates_.start_from(now, papers_.roll ? &papers_.roll->body : nullptr);
   }
-  if (context_.leading) voter_.note_lead(now);
   if (!context_.leading && context_.feed.has_epoch()) vote(now, spares_until);
   if (now < next_review_) return;
   next_review_ = now + kReviewEvery;
