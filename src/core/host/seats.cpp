@@ -53,8 +53,8 @@ void Seats::store() {
   for (auto& [feed, held] : held_) {
     if (std::optional<Bytes> papers = held.seat.take_unsaved()) {
       const std::uint64_t content = memory_.keep_papers(feed, *std::move(papers));
-      const std::optional<Siding>& siding = held.seat.papers().siding;
-      if (siding != held.storing.first) held.storing = {siding, content};
+      const Pledges pledges = Pledges::in(held.seat.papers());
+      if (pledges != held.storing.first) held.storing = {pledges, content};
     }
     if (memory_.has_stored(held.storing.second)) held.seat.voter().note_stored(held.storing.first);
   }

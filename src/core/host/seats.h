@@ -41,8 +41,8 @@ class Seats {
     LocalTime used_at = kLongAgo;
     /// An edge's ballots went through its relays, so it may have no link to these.
     std::vector<Address> sources;
-    /// Its latest siding, and the first of the memory's contents that has it.
-    std::pair<std::optional<Siding>, std::uint64_t> storing;
+    /// Its latest, and the first of the memory's contents that has them.
+    std::pair<Pledges, std::uint64_t> storing;
   };
 
   Held& hold(LocalTime now, const std::string& feed);

@@ -39,8 +39,9 @@ void Lease::count(LocalTime now, NodeId from, Role role, const LeaseBallot& ball
   // A source that has not stored a siding could take this fence for proof that it has not voted.
   const bool knows_fence =
       !papers_.is_fenced || (ballot.siding && ballot.siding->roll >= papers_.version());
+  const Duration term = ballot.is_short ? kLeaseTerm : call.term;
   const Vote vote{now + ballot.begins_in,
-                  called_at + (role == Role::kSource ? relied_part_of(call.term) : kLeaseTerm),
+                  called_at + (role == Role::kSource ? relied_part_of(term) : kLeaseTerm),
                   called_at,
                   now,
                   ballot,

@@ -91,7 +91,7 @@ class Set {
         member.unstored.push_back(member.papers);
         if (std::ssize(member.unstored) <= disk_time / kStep) continue;
         member.unstored.erase(member.unstored.begin(), member.unstored.end() - (disk_time / kStep));
-        member.voter->note_stored(member.unstored.front().siding);
+        member.voter->note_stored(Pledges::in(member.unstored.front()));
       }
       check();
     }
@@ -245,7 +245,7 @@ TEST_F(TwelveVoters, SourcesThatAnswerSlowlyStayInTouch) {
 }
 
 // The last call that the voters have is from before the sources' answers grew slow.
-TEST_F(TwelveVoters, DISABLED_ARestartedSourceWaitsOutATermThatHasGrownUnseen) {
+TEST_F(TwelveVoters, ARestartedSourceWaitsOutATermThatHasGrownUnseen) {
   set_.move(0, kSources, 2);
   set_.least_delay = 650ms;
   set_.longest_delay = 700ms;

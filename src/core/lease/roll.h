@@ -78,6 +78,8 @@ struct LeasePapers {
   /// Most of the roll has sided with this source.
   bool is_fenced = false;
   bool is_overridden = false;
+  /// Its votes may last longer than any call that it finds after a restart would show.
+  bool gives_long_votes = false;
 
   [[nodiscard]] std::uint32_t version() const { return roll ? roll->body.version : 0; }
 
@@ -93,7 +95,7 @@ struct LeasePapers {
 
   static auto fields(auto& self) {
     return std::tie(self.roll, self.is_briefed, self.siding, self.previous, self.is_fenced,
-                    self.is_overridden);
+                    self.is_overridden, self.gives_long_votes);
   }
 };
 

@@ -11,6 +11,8 @@ constexpr Duration kAgesAgo = 1min;
 constexpr Duration kQuickRestart = 500ms;
 /// That span and the error of a clock.
 constexpr Duration kProvisionalFor = kQuickRestart + 50ms;
+/// Longer than any vote, so that slow answers that come and go cost one write.
+constexpr Duration kLongVotesLinger = 2 * kLongestTerm;
 
 }  // namespace
 
@@ -27,9 +29,14 @@ LeaseVoter::LeaseVoter(LeasePapers& papers, Role role, LocalTime now)
                 .held_at = now},
       started_at_(now) {}
 
+void LeaseVoter::note_held(LocalTime now) {
+  promises_.held_at = now;
+  if (now > std::max(promises_.last_ends, promises_.others_end)) papers_.gives_long_votes = false;
+}
+
 void LeaseVoter::note_last_call(const LastCall& last) {
   if (!started_at_) return;
-  const Duration term = last.call.term;
+  const Duration term = papers_.gives_long_votes ? kLongestTerm : last.call.term;
   // A source sides before it gives any firm vote across a fence, and only a later roll undoes that.
   const bool has_not_met =
       last.was_fenced && last.call.roll == papers_.version() && !papers_.siding;
@@ -73,11 +80,16 @@ void LeaseVoter::take_side(NodeId source, const Call& call) {
 LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, LocalTime heard_at) {
   const LocalTime begins = free_for(source);
   const Duration term = is_source_ ? call.term : kLeaseTerm;
+  if (term > kLeaseTerm) long_call_at_ = now;
+  // Those that it gave before a restart must have run out too.
+  papers_.gives_long_votes =
+      now < long_call_at_ + kLongVotesLinger || (papers_.gives_long_votes && now < begins);
   started_at_.reset();
   promises_ = {source, std::max(promises_.last_ends, heard_at + term + kDrift), begins,
                promises_.held_at};
+  stored_.gives_long_votes &= papers_.gives_long_votes;
   take_side(source, call);
-  const bool shows_siding = papers_.siding && (!is_source_ || papers_.siding == stored_siding_);
+  const bool shows_siding = papers_.siding && (!is_source_ || papers_.siding == stored_.siding);
   return {.epoch = call.epoch,
           .time = call.time,
           .begins_in = time_until(now, begins),
@@ -86,7 +98,8 @@ LeaseBallot LeaseVoter::vote(LocalTime now, NodeId source, const Call& call, Loc
           .siding = shows_siding ? papers_.siding : std::nullopt,
           .is_provisional = is_source_ && (now < promises_.held_at + kProvisionalFor ||
                                            (papers_.is_fenced && !shows_siding)),
-          .knows_half = is_source_};
+          .knows_half = is_source_,
+          .is_short = term > kLeaseTerm && !stored_.gives_long_votes};
 }
 
 }  // namespace lockstep

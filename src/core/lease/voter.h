@@ -70,11 +70,13 @@ struct LeaseBallot {
   bool knows_half = false;
   /// From a source: it is not the feed's first.
   bool is_standby = false;
+  /// From a source: it lasts for kLeaseTerm only, until the disk shows that votes are longer.
+  bool is_short = false;
 
   static auto fields(auto& self) {
     return std::tie(self.epoch, self.time, self.begins_in, self.roll, self.is_briefed, self.siding,
                     self.may_stand_in, self.spares_until, self.is_provisional, self.knows_half,
-                    self.is_standby);
+                    self.is_standby, self.is_short);
   }
 };
 
@@ -101,6 +103,15 @@ struct Promises {
   }
 };
 
+/// What a source's disk must have before its ballots may show it.
+struct Pledges {
+  std::optional<Siding> siding;
+  bool gives_long_votes = false;
+
+  static Pledges in(const LeasePapers& papers) { return {papers.siding, papers.gives_long_votes}; }
+  bool operator==(const Pledges&) const = default;
+};
+
 class LeaseVoter {
  public:
   /// It may have voted for anybody just before it started.
@@ -114,9 +125,9 @@ class LeaseVoter {
   [[nodiscard]] LocalTime free_for(NodeId source) const;
 
   /// For a source, at each call that it makes while it holds the lease.
-  void note_held(LocalTime now) { promises_.held_at = now; }
+  void note_held(LocalTime now);
   /// Its disk now has that.
-  void note_stored(const std::optional<Siding>& siding) { stored_siding_ = siding; }
+  void note_stored(const Pledges& pledges) { stored_ = pledges; }
   /// For a source, whose restart would otherwise cost the longest term.
   void note_last_call(const LastCall& last);
   /// Whether that could still free it sooner. It cannot after the first vote.
@@ -136,7 +147,8 @@ class LeaseVoter {
   LeasePapers& papers_;
   bool is_source_;
   Promises promises_;
-  std::optional<Siding> stored_siding_;
+  Pledges stored_;
+  LocalTime long_call_at_ = kLongAgo;
   /// Until it first votes.
   std::optional<LocalTime> started_at_;
 };

@@ -48,7 +48,7 @@ std::optional<Bytes> HeldSeat::take_unsaved() {
   const Summary summary{papers_.version(),
                         papers_.roll ? papers_.roll->signature : Signature{},
                         papers_.is_briefed,
-                        papers_.siding,
+                        Pledges::in(papers_),
                         papers_.previous.has_value(),
                         papers_.is_fenced,
                         papers_.is_overridden};

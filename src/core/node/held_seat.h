@@ -39,8 +39,7 @@ class HeldSeat {
     Leave leave = Leave::kGiven;
   };
   /// All that tells one state of the papers from another.
-  using Summary =
-      std::tuple<std::uint32_t, Signature, bool, std::optional<Siding>, bool, bool, bool>;
+  using Summary = std::tuple<std::uint32_t, Signature, bool, Pledges, bool, bool, bool>;
 
   const Links& links_;
   std::string feed_;

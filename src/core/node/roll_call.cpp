@@ -53,7 +53,7 @@ void RollCall::call(LocalTime now, const Call& call, Leave leave, const Caller& 
     voter.called_at = now;
     caller.send(node, std::move(message));
   };
-  const bool is_news = call.epoch != last_.epoch || (call.is_apart && !last_.is_apart);
+  const bool is_news = call.is_apart && (call.epoch != last_.epoch || !last_.is_apart);
   last_ = call;
   if (!is_news && now < next_round_) {
     for (auto& [node, voter] : voters_) {
