@@ -48,7 +48,8 @@ When a leader is lost at night, its relays open each feed for a minute. A standb
 - **A source with an empty disk was to wait out a vote that it may have cast across a fence.** That closes an overlap of one second, after a meeting that no voter heard, if the disk is lost and the source is back within that second.
   `dark/standby-returns` then missed 100 frames, and took 2.2 s where 2 are promised. It was taken out, and the overlap is in the limits.
 - **Two simulations that demand every frame failed by a new draw of their packets.** With eight other seeds for its packets, `takeover` 9600017 missed frames in two, before and after (17 and 34, against 391 twice).
-  Its own seed turns on one spare that leaves as its source is cut off, so its test now also runs with that cut a frame later. With twelve, `feeds` 5 missed in one before, and in two after. Its own seed failed at one step, and passed at the next by no merit.
+  In the one such loss of 391 that was traced, the restart took 383 ms, but the last beacon that the source found was 145 ms older than its death. So a quick restart now has 0.6 s, and votes are provisional for 0.1 s more.
+  Its own seed also turns on one spare that leaves as its source is cut off, so its test now also runs with that cut a frame later. With twelve, `feeds` 5 missed in one before, and in two after. Its own seed failed at one step, and passed at the next by no merit.
 
 ## Left
 

@@ -8,7 +8,9 @@ constexpr Duration kDrift = 2ms;
 /// No frame waits for so long.
 constexpr Duration kAgesAgo = 1min;
 /// A source that is back so soon after it held the lease has cast only provisional votes since.
-constexpr Duration kQuickRestart = 500ms;
+/// That is half a second, and one beacon more, since the last may not have reached the node that it
+/// asks.
+constexpr Duration kQuickRestart = 600ms;
 /// That span and the error of a clock.
 constexpr Duration kProvisionalFor = kQuickRestart + 50ms;
 /// Longer than any vote, so that slow answers that come and go cost one write.
