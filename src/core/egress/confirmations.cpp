@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTimeToAnswer = 600ms;
 /// The as-run record waits a little longer than this for an output's word.
 constexpr Duration kLongestWait = 5s;
+/// By default SRT and RIST give up on a silent receiver after 5 s.
+constexpr Duration kTimesOutWithin = 7s;
 
 }  // namespace
 
@@ -44,23 +46,29 @@ void Confirmations::note_answer(LocalTime heard_at) {
 
 // A connection that ends just after an answer was hung up. One that ends in silence has timed out,
 // and its receiver may have had every frame, and may play them all.
-void Confirmations::note_end(LocalTime now) {
-  const bool is_hang_up = *heard_at_ > now - kTimeToAnswer;
+void Confirmations::note_end(LocalTime now, bool can_hang_up) {
+  const std::optional<LocalTime> heard_at = std::exchange(heard_at_, {});
+  if (!heard_at) return;
+  const bool is_hang_up = can_hang_up && *heard_at > now - kTimeToAnswer;
   for (Sent& sent : sent_) {
     if (sent.state == State::kLost) continue;
-    if (sent.played_at > now) sent.state = is_hang_up ? State::kLost : State::kInDoubt;
+    if (sent.played_at > (is_hang_up ? now : *heard_at))
+      sent.state = is_hang_up ? State::kLost : State::kInDoubt;
     if (sent.state == State::kAwaited) sent.state = State::kInDoubt;
   }
   first_unanswered_.reset();
 }
 
 void Confirmations::note_receiver(LocalTime now, std::optional<LocalTime> heard_at) {
-  if (heard_at) {
-    note_answer(*heard_at == kNever ? now : *heard_at);
-  } else if (heard_at_) {
-    note_end(now);
-  }
+  if (!heard_at) return note_end(now);
+  note_answer(*heard_at == kNever ? now : *heard_at);
   heard_at_ = heard_at;
+}
+
+// A receiver that is killed says nothing, and only the end of its connection shows that.
+bool Confirmations::may_have_died_before(LocalTime now, LocalTime played_at) const {
+  return first_unanswered_ && heard_at_ && *heard_at_ < played_at &&
+         now < *heard_at_ + kTimesOutWithin;
 }
 
 void Confirmations::note_given_up(LocalTime sent_at) {
@@ -82,8 +90,9 @@ void Confirmations::settle(LocalTime now, bool has_ended, std::vector<FrameFate>
   for (; !sent_.empty(); sent_.pop_front()) {
     const Sent& sent = sent_.front();
     const bool is_answered = sent.state == State::kAnswered;
-    const bool is_open =
-        is_answered ? now < sent.played_at : sent.state == State::kAwaited && now < sent.answer_by;
+    const bool is_open = is_answered
+                             ? now < sent.played_at || may_have_died_before(now, sent.played_at)
+                             : sent.state == State::kAwaited && now < sent.answer_by;
     if (is_open && !has_ended) return;
     settled_until_ = sent.at;
     // An output that ends hangs up.

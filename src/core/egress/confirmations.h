@@ -19,6 +19,8 @@ class Confirmations {
  public:
   /// `heard_at` is when a receiver last answered. Without it, none is there.
   void note_receiver(LocalTime now, std::optional<LocalTime> heard_at);
+  /// The receiver is gone. Unless it `can_hang_up`, nobody knows what became of all that it held.
+  void note_end(LocalTime now, bool can_hang_up = true);
   /// The frame has left, and is of use to a receiver for `holds_for`. Until `played_at`, hanging up
   /// would take it back. Returns false if there is no room to follow it.
   bool add(LocalTime now, const FrameLabel& frame, Duration holds_for, LocalTime played_at);
@@ -51,7 +53,7 @@ class Confirmations {
   };
 
   void note_answer(LocalTime heard_at);
-  void note_end(LocalTime now);
+  [[nodiscard]] bool may_have_died_before(LocalTime now, LocalTime played_at) const;
 
   std::optional<LocalTime> heard_at_;
   /// The first frame that no answer has followed, even if it has been settled.

@@ -80,8 +80,8 @@ TEST_F(ConfirmationsTest, ATimeOutTakesNothingBack) {
   send(100, Receiver::kAnswers);
   send(50, Receiver::kIsSilent);
   send(10, Receiver::kIsAbsent);
-  EXPECT_EQ(taken(), 71);
-  EXPECT_EQ(unknown(), 79);
+  EXPECT_EQ(taken(), 19) << "only those that were due before it fell silent";
+  EXPECT_EQ(unknown(), 131);
 }
 
 TEST_F(ConfirmationsTest, AReceiverThatCallsLateHasOnlyWhatCameAfter) {

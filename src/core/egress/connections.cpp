@@ -20,11 +20,12 @@ void Connections::note(LocalTime now, std::span<const Connection> open) {
     peer.is_open = std::ranges::count(open, id, &Connection::id) > 0;
     if (peer.is_open) continue;
     if (now > last_seen + kLongestLook) peer.frames.doubt_due_between(last_seen, now);
-    peer.frames.note_receiver(now, std::nullopt);
+    peer.frames.note_end(now, peer.can_hang_up);
   }
   for (const Connection& connection : open) {
     Peer& peer = peers_[connection.id];
     peer.played_at = connection.played_at;
+    peer.can_hang_up = connection.can_hang_up;
     peer.frames.note_receiver(now, connection.heard_at);
     peer.frames.set_tells_of_loss(connection.tells_of_loss);
     for (const LocalTime sent_at : connection.given_up) peer.frames.note_given_up(sent_at);

@@ -20,6 +20,7 @@ struct Connection {
   bool tells_of_loss = true;
   /// Since it was last asked.
   std::vector<LocalTime> given_up;
+  bool can_hang_up = true;
 };
 
 class Connections {
@@ -39,6 +40,7 @@ class Connections {
     /// back.
     Confirmations frames;
     LocalTime played_at = kLongAgo;
+    bool can_hang_up = true;
     bool is_open = true;
   };
   struct Sent {

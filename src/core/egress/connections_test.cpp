@@ -76,5 +76,24 @@ TEST(Connections, OnesAnswersSayNothingOfWhatOnlyASilentOneWasSent) {
   EXPECT_EQ(connections.newest_answered(), 3U);
 }
 
+TEST(Connections, WhatAReceiverHeldWhenItFellSilentIsPlayedOnlyIfItIsHeardAgain) {
+  for (const bool comes_back : {false, true}) {
+    Connections connections;
+    std::vector<FrameFate> fates;
+    for (FrameNumber number = 0; number < kFrames; ++number) {
+      const LocalTime now = time_of(number);
+      const bool is_silent = number > 100 && number < 200;
+      std::vector<Connection> open;
+      if (number < 200 || comes_back) open = {{1, is_silent ? time_of(100) : now, now + 3s}};
+      connections.note(now, open);
+      if (number < 150) connections.add(now, {.number = number}, 3s);
+      connections.settle(now, false, fates);
+    }
+    ASSERT_EQ(fates.size(), 150U);
+    EXPECT_EQ(std::ranges::count(fates, true, &FrameFate::taken), comes_back ? 101 : 26);
+    EXPECT_EQ(std::ranges::count(fates, true, &FrameFate::is_unknown), comes_back ? 49 : 124);
+  }
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -9,6 +9,7 @@
 #include "os/io/rist_link.h"
 #include "os/io/writer.h"
 #include "os/net/os_clock.h"
+#include "os/rist/receipts.h"
 
 namespace lockstep::io {
 namespace {
@@ -61,12 +62,14 @@ class RistWriter : public OutputWriter, RistLink::Owner {
     return !link_.is_caller() || !link_.peers().empty();
   }
 
-  /// Its receivers share one flow, and play what they hold whatever becomes of it.
   std::vector<Connection> take_connections() override {
-    std::optional<LocalTime> heard = is_group() ? std::optional(kNever) : std::nullopt;
+    if (is_group()) return {Connection{}};
+    std::erase_if(receivers_,
+                  [this](const auto& one) { return !link_.peers().contains(one.first); });
+    std::vector<Connection> all;
     for (const auto& [address, peer] : link_.peers())
-      heard = std::max(heard, std::optional(peer.hearing.proved_at()));
-    return heard ? std::vector{Connection{.heard_at = *heard}} : std::vector<Connection>{};
+      all.push_back(receipts_of(peer).take(local_now(), due_ + buffer_));
+    return all;
   }
 
   LastMile take_last_mile() override {
@@ -90,6 +93,10 @@ class RistWriter : public OutputWriter, RistLink::Owner {
  private:
   [[nodiscard]] bool is_group() const { return link_.is_group(); }
 
+  rist::Receipts& receipts_of(const RistLink::Peer& peer) {
+    return receivers_.try_emplace(peer.address, peer.joined).first->second;
+  }
+
   void on_packet(const ReceivedDatagram& datagram, const RtpPacket& /*packet*/) override {
     worker_.warn(
         fmt::format("ignoring {}, which sends a feed to this output", datagram.from.to_string()));
@@ -107,6 +114,10 @@ class RistWriter : public OutputWriter, RistLink::Owner {
     }
     // Another sender may share the group.
     if (is_group() && (report.flow & ~rist::kRepairBit) != flow_.id()) return;
+    if (!is_group()) {
+      receipts_of(peer).add(peer.heard, peer.hearing.proved_at(), flow_.sent_at(report.lacking),
+                            buffer_);
+    }
     const rist::SentFlow::Asker asker{.id = is_group() ? 0 : std::hash<Address>()(peer.address),
                                       .round_trip = peer.round_trip.value_or(0s)};
     for (const rist::Report::Run& run : report.lacking) last_mile_.reported_lost += run.count;
@@ -137,6 +148,7 @@ class RistWriter : public OutputWriter, RistLink::Owner {
   rist::SentFlow& flow_;
   size_t largest_packet_ = 0;
   LastMile last_mile_;
+  std::map<Address, rist::Receipts> receivers_;
   LocalTime due_ = kLongAgo;
   LocalTime sent_at_ = kLongAgo;
   LocalTime sending_since_ = kLongAgo;

@@ -1,1 +1,1 @@
-lockstep_module(rist lockstep_input OpenSSL::Crypto)
+lockstep_module(rist lockstep_egress lockstep_input OpenSSL::Crypto)

@@ -1,6 +1,7 @@
 #include "os/rist/sent_flow.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "core/base/message.h"
@@ -95,16 +96,27 @@ bool SentFlow::may_repair(LocalTime now, const Asker& asker, const Kept& kept) c
                  std::clamp(asker.round_trip, tuning_.least_round_trip, tuning_.most_round_trip);
 }
 
+std::pair<std::int64_t, std::int64_t> SentFlow::places_of(const Report::Run& run) const {
+  const auto oldest = static_cast<std::uint16_t>(next_sequence_ - kept_.size());
+  // A run may begin with packets that are no longer kept.
+  std::int64_t place = static_cast<std::uint16_t>(run.first - oldest);
+  if (place >= std::ssize(kept_)) place -= 65'536;
+  return {std::max<std::int64_t>(place, 0), std::min(place + run.count, std::ssize(kept_))};
+}
+
+std::vector<LocalTime> SentFlow::sent_at(const std::vector<Report::Run>& packets) const {
+  std::set<LocalTime> times;
+  for (const Report::Run& run : packets) {
+    for (auto [place, end] = places_of(run); place < end; ++place) times.insert(kept_[place].sent);
+  }
+  return {times.begin(), times.end()};
+}
+
 void SentFlow::repair(LocalTime now, const Asker& asker, const std::vector<Report::Run>& lacking,
                       const Send& send) {
   advance(now);
-  const auto oldest = static_cast<std::uint16_t>(next_sequence_ - kept_.size());
   for (const Report::Run& run : lacking) {
-    // A run may begin with packets that are no longer kept.
-    std::int64_t place = static_cast<std::uint16_t>(run.first - oldest);
-    if (place >= std::ssize(kept_)) place -= 65'536;
-    const std::int64_t end = std::min(place + run.count, std::ssize(kept_));
-    for (place = std::max<std::int64_t>(place, 0); place < end; ++place) {
+    for (auto [place, end] = places_of(run); place < end; ++place) {
       Kept& kept = kept_[place];
       if (std::exchange(kept.asker, asker.id) != asker.id) kept.repairs = 0;
       if (!may_repair(now, asker, kept)) continue;

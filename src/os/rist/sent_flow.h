@@ -51,6 +51,8 @@ class SentFlow {
   bool add(LocalTime now, LocalTime due, ByteView payload, const Send& send);
   void repair(LocalTime now, const Asker& asker, const std::vector<Report::Run>& lacking,
               const Send& send);
+  /// When those of the packets left that are still kept, in order and each time once.
+  [[nodiscard]] std::vector<LocalTime> sent_at(const std::vector<Report::Run>& packets) const;
   /// For a sender's report.
   [[nodiscard]] Report::Clock clock(LocalTime now, UtcTime date) const {
     return {date, stamp_of(now), packets_, payload_bytes_};
@@ -72,6 +74,8 @@ class SentFlow {
   struct HandedOver;
 
   void advance(LocalTime now);
+  /// In `kept_`: the first of the run, and the one after its last.
+  [[nodiscard]] std::pair<std::int64_t, std::int64_t> places_of(const Report::Run& run) const;
   [[nodiscard]] bool may_repair(LocalTime now, const Asker& asker, const Kept& kept) const;
 
   std::uint32_t id_;
