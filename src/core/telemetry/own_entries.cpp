@@ -236,9 +236,13 @@ void OwnEntries::complete(Entry& entry) const {
   if (entry.tells_of_play() && entry.output.empty() && entry.subject != kStandingBy &&
       entry.from < by_name_until_)
     entry.message = kByName;
-  if (entry.epoch == 0) return;
-  const auto known = timelines_.find(entry.epoch);
-  entry.dating.timeline = known != timelines_.end() ? known->second : dating_.timeline;
+  if (entry.epoch != 0 && entry.dating.timeline == 0)
+    entry.dating.timeline = timeline_of(entry.epoch);
+}
+
+std::uint32_t OwnEntries::timeline_of(Epoch epoch) const {
+  const auto known = timelines_.find(epoch);
+  return known != timelines_.end() ? known->second : dating_.timeline;
 }
 
 void OwnEntries::sort_in(LocalTime now, const NodeStatus& status, const Roll& roll) {
@@ -250,7 +254,8 @@ void OwnEntries::sort_in(LocalTime now, const NodeStatus& status, const Roll& ro
         waited_->to = std::clamp(played->frame.capture_utc, waited_->to, waited_->to + kSliver);
       // For playout, a late frame ends no stall.
       const bool stays_stalled = gaps_.is_stalled() && !played->late_by.empty();
-      gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), played->frame);
+      gaps_.note_played(now_, now - std::clamp<Duration>(ago, 0s, now - now_), played->frame,
+                        timeline_of(played->frame.epoch));
       waiting_.emplace_back(
           Waiting{played->frame, now, open_outputs_, played->subject, played->late_by});
       if (stays_stalled) note_stall(now, status, roll);

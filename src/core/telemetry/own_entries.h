@@ -118,6 +118,7 @@ class OwnEntries {
   [[nodiscard]] Duration held_by_receivers() const;
   /// Adds what an entry gets only as it is passed on.
   void complete(Entry& entry) const;
+  [[nodiscard]] std::uint32_t timeline_of(Epoch epoch) const;
 
   std::vector<Entry> finished_;
   LocalTime now_{};

@@ -768,6 +768,32 @@ TEST_F(OwnEntriesTest, AFreezeWhoseLateFramesBreakUpItsStallIsCountedOnce) {
     EXPECT_GE(gaps[index].span.from, gaps[index - 1].span.to);
 }
 
+TEST_F(OwnEntriesTest, TheSkippedNumbersOfANewTimelineAreDatedOnTheOldOne) {
+  status_.timeline = TimelineId{1};
+  play(100);
+  stall("cut off from the feed");
+  pass(10s);
+  // The new timeline is 2 s behind.
+  status_.timeline = TimelineId{2};
+  status_.epoch = 8;
+  status_.date_offset += 2s;
+  pass(100ms);
+  own_entries_.observe_frame({.epoch = 8,
+                              .number = 605,
+                              .capture = FeedTime{elapsed_ - 2s},
+                              .capture_utc = kKickOff + elapsed_,
+                              .traits = {.span = kSpan}});
+  own_entries_.observe({.severity = Severity::kWarning,
+                        .name = "gap",
+                        .fields = {{"epoch", Epoch{8}},
+                                   {"first", FrameNumber{100}},
+                                   {"last", FrameNumber{604}},
+                                   {"cause", std::string("the source restarted or changed")}}});
+  const Entry gap = entries(kGapEntry).at(0);
+  EXPECT_EQ(gap.dating.timeline, 1U);
+  EXPECT_NEAR(to_seconds(gap.to - kKickOff), 12.1, 0.15);
+}
+
 TEST_F(OwnEntriesTest, ThePauseBeforeASlateIsNoPartOfTheMatch) {
   play(400);
   pass(300ms);

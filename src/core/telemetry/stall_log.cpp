@@ -51,7 +51,8 @@ void StallLog::note_stall(LocalTime now, Duration latency, std::string cause) {
                      .unevenness = std::max(unevenness_, latest_.unevenness())});
 }
 
-void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame) {
+void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame,
+                           std::uint32_t timeline) {
   if (!last_) {
     if (!begins_at_ && length_of(frame) >= kShortestFrame) first_pace_ = length_of(frame);
     advance(now, frame.capture_utc);
@@ -60,6 +61,7 @@ void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel
     // Within an epoch one can be: a shorter latency skips frames, and waits for none.
     Duration step = frame.capture - last_->frame.capture;
     if (frame.epoch != last_->frame.epoch) step = std::min(step, now - last_->not_before + kLag);
+    if (timeline != last_->timeline) step = now - last_->not_after;
     tell(last_->frame.capture_utc + step);
     stalls_.clear();
   } else if (sampled_.frames > 0 || length_of(last_->frame) >= kShortestFrame) {
@@ -67,7 +69,7 @@ void StallLog::note_played(LocalTime not_before, LocalTime now, const FrameLabel
     // ones are pictures that came in a lump, and the long frame before them has their time.
     sample(length_of(last_->frame));
   }
-  last_ = LastPlayed{frame, not_before, now};
+  last_ = LastPlayed{frame, not_before, now, timeline};
   told_until_ = gap_start();
 }
 
@@ -136,7 +138,8 @@ void StallLog::date_numbers(Span span) {
     gap.to = span.from = frames < left
                              ? span.from + from_seconds(to_seconds(span.length()) * frames / left)
                              : span.to;
-    if (last_) gap.dating.offset = date_offset_of(last_->frame);
+    // Whichever timeline its numbers are of, it is dated on that of the last frame.
+    if (last_) gap.dating = {last_->timeline, date_offset_of(last_->frame)};
     left -= frames;
     finish_(std::move(gap));
   }

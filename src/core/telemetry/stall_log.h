@@ -31,7 +31,8 @@ class StallLog {
   /// In a stall, the feed went off air or on, `ahead` of the capture time that is due.
   void note_turn(LocalTime now, Duration ahead, std::string cause);
   /// `frame` was played between `not_before` and `now`.
-  void note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame);
+  void note_played(LocalTime not_before, LocalTime now, const FrameLabel& frame,
+                   std::uint32_t timeline);
   /// `due` is the capture time that should be playing. It counts only until a frame has been
   /// played, since a date can jump.
   void advance(LocalTime now, UtcTime due);
@@ -45,6 +46,7 @@ class StallLog {
     FrameLabel frame;
     LocalTime not_before;
     LocalTime not_after;
+    std::uint32_t timeline = 0;
   };
   /// The mean length of some frames.
   struct Sample {
