@@ -267,9 +267,11 @@ void ChannelOutputs::judge(const std::string& feed, Release release, bool is_kno
     }
     given_.push_front({feed, frame->number, frame->capture});
     if (given_.size() > kMaxUnreadDeliveries) given_.pop_back();
+    carried_ = feed;
     given_at_ = release.due;
     if (release.shift == 0s) aired_until_ = release.due + (2 * frame->traits.span) + kOutputWindow;
   }
+  if (!choice.passes() && feed == carried_ && !has_turn(feed, frame->capture_utc)) carried_.clear();
   if (!choice.passes() && release.shift == 0s)
     note_delivery(unread_[feed].withheld, *frame, choice.may_only_wait, /*is_late=*/false,
                   /*is_unknown=*/choice.may_only_wait && !choice.only_waits);
@@ -313,12 +315,14 @@ void ChannelOutputs::share_out_deliveries() {
       });
       if (given != given_.end()) share_of(given->feed).frames.push_back(fate);
     }
-    if (output.handed_over) {
+    if (!output.frames.empty()) last_told_[output.output] = output.frames.back().frame.number;
+    if (output.handed_over && !given_.empty() &&
+        last_told_[output.output] != given_.front().number) {
       const auto given = std::ranges::find(given_, *output.handed_over, &Given::number);
       if (given != given_.end()) share_of(given->feed).handed_over = output.handed_over;
     }
-    if (given_.empty()) continue;
-    OutputDeliveries& carried = share_of(given_.front().feed);
+    if (carried_.empty()) continue;
+    OutputDeliveries& carried = share_of(carried_);
     carried.is_closing = output.is_closing;
     if (!taker_.empty()) carried.last_mile = output.last_mile;
   }
@@ -329,11 +333,23 @@ OutputDeliveries ChannelOutputs::standing_by(const std::string& feed,
   OutputDeliveries own{
       .output = std::string(kStandingBy), .frames = std::move(withheld), .site = taker_};
   own.has_other_feed = local_now() < aired_until_ && lanes_.at(0s).switcher.turn().feed != feed;
+  own.turns = turns_of(feed);
+  return own;
+}
+
+std::vector<std::pair<UtcTime, UtcTime>> ChannelOutputs::turns_of(const std::string& feed) const {
+  std::vector<std::pair<UtcTime, UtcTime>> own;
   for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
     const UtcTime next = std::next(turn) != turns_.end() ? std::next(turn)->at : turn->until;
-    if (turn->feed == feed) own.turns.emplace_back(turn->at, std::min(turn->until, next));
+    if (turn->feed == feed) own.emplace_back(turn->at, std::min(turn->until, next));
   }
   return own;
+}
+
+bool ChannelOutputs::has_turn(const std::string& feed, UtcTime captured) const {
+  return std::ranges::any_of(turns_of(feed), [captured](const auto& turn) {
+    return turn.first <= captured && captured < turn.second;
+  });
 }
 
 void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<OutputDeliveries>& all) {
@@ -341,8 +357,7 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   share_out_deliveries();
   Unread unread = std::exchange(unread_[feed], {});
   const bool is_watched = viewers_ && viewers_->is_watched(local_now());
-  const bool is_carried =
-      !unread.by_output.empty() || (!given_.empty() && given_.front().feed == feed);
+  const bool is_carried = !unread.by_output.empty() || carried_ == feed;
   const bool has_own_output = std::ranges::any_of(
       all, [this](const OutputDeliveries& one) { return one.site == taker_ && !one.is_unwatched; });
   // A feed that only waits for its turn has no decoder to be dark. A taker's is not the site's.

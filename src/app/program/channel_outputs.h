@@ -103,6 +103,8 @@ class ChannelOutputs {
   /// At the first frame of each shift after a restart.
   void keep_to_twins_count(Duration shift, const ChannelLane& lane, const Frame& frame);
   void share_out_deliveries();
+  [[nodiscard]] std::vector<std::pair<UtcTime, UtcTime>> turns_of(const std::string& feed) const;
+  [[nodiscard]] bool has_turn(const std::string& feed, UtcTime captured) const;
   [[nodiscard]] OutputDeliveries standing_by(const std::string& feed,
                                              std::vector<FrameFate> withheld) const;
   [[nodiscard]] std::string baton_name() const;
@@ -126,6 +128,10 @@ class ChannelOutputs {
   bool has_taken_over_ = false;
   /// The latest frames that the outputs have had, newest first.
   std::deque<Given> given_;
+  /// The feed whose outputs these are: the last one given, until its turn is over.
+  std::string carried_;
+  /// By output: the newest frame whose fate it has told.
+  std::map<std::string, std::optional<FrameNumber>> last_told_;
   LocalTime given_at_ = kLongAgo;
   /// When the next frame should have followed the last that passed at its deadline.
   LocalTime aired_until_ = kLongAgo;
