@@ -4,6 +4,7 @@
 
 #include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
+#include "core/control/rights.h"
 
 namespace lockstep {
 namespace {
@@ -46,7 +47,8 @@ Duration match_played(const Account& account) {
 /// for a site that was owed none of it.
 std::optional<double> availability_percent(const Report& report, const Account& account) {
   // The last frame of the match before may reach into this one.
-  if (account.owed == 0s || (account.frames_played == 0 && account.owed == account.played))
+  if (is_owed_nothing(report, account) ||
+      (account.frames_played == 0 && account.owed == account.played))
     return std::nullopt;
   const Duration length = std::max(report.match_length.value(), account.owed);
   // A match may begin or end within a frame that nobody was owed.
@@ -175,6 +177,12 @@ Json host_json(const Report& report, const HostReport& host) {
 }
 
 }  // namespace
+
+bool is_owed_nothing(const Report& report, const Account& account) {
+  const UtcTime next_right =
+      std::max(report.span.from + kSliver, report.span.to - Rights::Match::kLead - kSliver);
+  return account.owed == 0s || (report.match_length && account.owed_spans.hull().from > next_right);
+}
 
 std::string sites_csv(const Report& report) {
   std::string csv = fmt::format("site,{},feed,record{}{},played_means{}", kAccountColumns,

@@ -22,6 +22,9 @@ struct Report {
   bool shares_time = false;
 };
 
+/// In the report of a match, the lead of a right to the next match counts as nothing.
+bool is_owed_nothing(const Report& report, const Account& account);
+
 /// A row for each site.
 std::string sites_csv(const Report& report);
 /// A row for each host, and one for each of its outputs.

@@ -35,7 +35,8 @@ struct VerifyOptions {
 /// Without the matches and feeds that the site had no right to.
 std::vector<Report> owed_to_site(std::vector<Report> reports) {
   for (Report& report : reports)
-    std::erase_if(report.sites, [](const SiteReport& site) { return site.account.owed == 0s; });
+    std::erase_if(report.sites,
+                  [&](const SiteReport& site) { return is_owed_nothing(report, site.account); });
   std::erase_if(reports, [](const Report& report) {
     return report.sites.empty() && report.record.proof != Proof::kEdited;
   });

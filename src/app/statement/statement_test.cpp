@@ -199,6 +199,12 @@ TEST(Statement, IsNotFinalWhileAHostMayHandInEntries) {
   EXPECT_THAT(statement_page(statement), HasSubstr("oslo may still hand in"));
 }
 
+TEST(Statement, TheLeadOfTheNextMatchIsNoRightToThisOne) {
+  const Report report{.match_length = 60s, .span = at(0s, 60s)};
+  EXPECT_TRUE(is_owed_nothing(report, {.owed = 5s, .owed_spans = at(55s, 60s)}));
+  EXPECT_FALSE(is_owed_nothing(report, {.owed = 10s, .owed_spans = at(50s, 60s)}));
+}
+
 TEST(Statement, HasTheReportsFiguresAndBlamesNobodyForUnknownTime) {
   const Account account{.frames_missed = 100,
                         .owed = 10s,

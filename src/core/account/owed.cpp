@@ -284,6 +284,18 @@ Spans as_heard_first(Spans owed, const Heard& heard, const Succession& all,
   return owed;
 }
 
+/// Before `time`. A leader then gave the terms of every edge, so one with none was not yet planned.
+UtcTime last_roll_call(const FeedRecord& feed, const Axis& axis, UtcTime time) {
+  UtcTime last{};
+  const auto for_all = feed.terms.find("");
+  if (for_all == feed.terms.end()) return last;
+  for (const Entry& entry : for_all->second) {
+    const UtcTime at = axis.place(entry.span(), entry.dating).to;
+    if (entry.kind == kRollCallEntry && at + kSliver < time) last = std::max(last, at);
+  }
+  return last;
+}
+
 }  // namespace
 
 Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air,
@@ -317,7 +329,7 @@ Entitlement entitlement(const FeedRecord& feed, const Axis& axis, const Air& air
   owed = owed | granted_unseen(owed, heard, all, air);
   owed = as_heard_first(owed, heard, all, is_elsewhere);
   owed = owed - withdrawn_unseen(owed, heard, all, air) - withdrawn_unheard(heard, all, air);
-  Spans doubted = air.untold & Span{kAllTime.from, first};
+  Spans doubted = air.untold & Span{last_roll_call(feed, axis, first), first};
   for (const Span& span : owed) {
     doubted =
         doubted | (absence_before(span.from, all, air) - before_unheard_grant(span.from, all, air));

@@ -58,6 +58,15 @@ TEST_F(OwedTest, RightsBeginAndEndByTheirDatesThoughNoSourceIsLeft) {
   EXPECT_EQ(owed(), Spans(span(100s, 200s)) | span(300s, 400s));
 }
 
+TEST_F(OwedTest, ASiteIsNotOwedAnOutageFromBeforeItWasPlanned) {
+  on_air(0s, 20s);
+  on_air(30s, 100s);
+  feed_.add_from_source(
+      {.kind = std::string(kRollCallEntry), .from = kZero + 30s, .to = kZero + 30s, .dating = {1}});
+  terms(50s, 2, {span(0s, 80s)});
+  EXPECT_EQ(owed(), Spans(span(50s, 80s)));
+}
+
 TEST_F(OwedTest, AGrantGivesNothingThatWasCapturedBeforeItCame) {
   terms(0s, 1, {});
   terms(50s, 2, {span(20s, 80s)});

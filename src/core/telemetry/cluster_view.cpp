@@ -51,7 +51,7 @@ constexpr Duration kDisorder = 1s;
 constexpr Duration kLongestLag = 30s;
 /// Twins may date a frame this differently.
 constexpr Duration kDoubt = 200ms;
-/// In case a record lacks the first, and since an entry has room for only the next periods.
+/// In case a record lacks the first.
 constexpr Duration kRepeatTermsEvery = 1h;
 /// It must fit in a page of the log, beside the longest names.
 constexpr size_t kMaxEntryBytes = kRoutedMessageBytes - 160;
@@ -292,6 +292,9 @@ const NodeSummary* ClusterView::take_report(const NodeReport& report) {
 
   if (report.growing && is_plausible(*report.growing)) known->growing = report.growing;
   if (summary.farewell) known->growing.reset();
+  known->stands_by = report.growing && report.growing->subject == kStandingBy;
+  if (report.growing && (report.growing->message == kByName || !is_taker(summary.name)))
+    known->has_by_name = report.growing->message == kByName;
   if (summary.role == Role::kSource && node_id(summary.name) == here_.leader) {
     account_.set_air(report.growing ? known->growing : std::nullopt);
   }
@@ -397,6 +400,7 @@ void ClusterView::set_standing(UtcTime date, Known& known, Standing standing) {
   if (before == standing) return;
   known.settled_until = kLongAgo;
   known.was_excluded = known.was_excluded || is_excluded(standing);
+  known.has_by_name = known.has_by_name && !is_excluded(standing);
   known.history.end(kSilentEpisode, date);
   if (is_unheard(standing)) {
     known.history.add({std::string(kSilentEpisode), date, date, Severity::kError,
@@ -506,9 +510,20 @@ void ClusterView::review_site(UtcTime date, const std::string& name) {
     }
     account_.expect(name, host.summary->name, told_until);
   }
+  delivers = delivers && !is_only_standing_by(name);
   site.has_delivered = delivers || (site.has_delivered && is_expected);
   const bool is_dark = site.has_delivered && !delivers;
   account_.set_dark(name, is_dark ? std::optional(date - here_.latency) : std::nullopt);
+}
+
+bool ClusterView::is_only_standing_by(const std::string& site) const {
+  bool is_wanted = false;
+  for (const NodeId id : sites_.at(site).hosts) {
+    const Known& host = nodes_.at(id);
+    if (!host.stands_by && NodeView{host.summary, host.standing}.delivers()) return false;
+    is_wanted = is_wanted || (host.has_by_name && !host.has_left());
+  }
+  return is_wanted;
 }
 
 void ClusterView::suspect(NodeId witness, const std::vector<NodeId>& quiet) {
@@ -656,7 +671,10 @@ void ClusterView::record_terms(Known& known, bool even_if_repeated) {
   Terms terms{is_revoked || known.has_left() ? "" : node.site(), node.key_issued};
   const bool is_same_edge =
       known.terms && known.terms->site == terms.site && known.terms->key == terms.key;
-  if (is_same_edge && !has_new_rights_ && !even_if_repeated) return;
+  // An entry has room for only the next periods.
+  const bool runs_out = known.terms && known.terms->periods.size() == kMaxPeriods &&
+                        known.terms->periods[kMaxPeriods / 2].from < here_.date;
+  if (is_same_edge && !has_new_rights_ && !even_if_repeated && !runs_out) return;
   if (!terms.site.empty()) terms.periods = here_.periods_of(node.name, kLeavesEarly);
   const std::optional<Terms> before = std::exchange(known.terms, terms);
   if (before == terms && !even_if_repeated) return;
@@ -831,6 +849,11 @@ ClusterSnapshot ClusterView::snapshot() {
          node.key_shared || here_.now < known.key_shared_until, known.history,
          node.role == Role::kEdge ? account_.of_host(node.site(), node.name) : FrameTally{},
          known.was_heard});
+    if (node.role == Role::kEdge && known.stands_by && is_only_standing_by(node.site())) {
+      const auto idle = std::make_shared<NodeSummary>(node);
+      idle->delivers_nothing = true;
+      snapshot.nodes.back().summary = idle;
+    }
   }
   for (const auto& [name, key] : expiring_) {
     const Known* known = find(node_id(name));

@@ -131,6 +131,9 @@ class ClusterView {
     /// It plays, but vouches for no time yet, as its last process's entries are still to come.
     bool owes_earlier_entries = false;
     std::optional<Entry> growing;
+    // As its last report had the feed: waiting for the channel, or taken by name in this right.
+    bool stands_by = false;
+    bool has_by_name = false;
     /// Its site has a gap that this host has yet to account for.
     bool owes_entries = false;
     /// What this source last put on record.
@@ -191,6 +194,8 @@ class ClusterView {
   void mark(Known& known, UtcTime date, std::string_view kind);
   void leave_site(const NodeSummary& summary);
   void review_site(UtcTime date, const std::string& name);
+  /// Whether the site has taken the feed by name, and now has it only where it stands by.
+  [[nodiscard]] bool is_only_standing_by(const std::string& site) const;
   std::optional<Duration> silent_for(const Known& known);
   Duration round_trip_from_leader(const Known* node);
   [[nodiscard]] size_t history_limit() const;

@@ -213,7 +213,11 @@ void Collector::keep(NodeEntry named, LogId origin) {
     return;
   }
   if (view_.viewpoint().role == Role::kSource) log_.append(named, origin);
-  store(std::move(named));
+  if (in_past_.contains({id, named.boot, named.number})) {
+    stored_.add(id, named.boot, named.number);
+  } else {
+    store(std::move(named));
+  }
 }
 
 void Collector::store(NodeEntry named) {
@@ -241,8 +245,9 @@ void Collector::keep_past(NodeEntry named, LogId origin) {
 
 void Collector::tell_state(NodeId source, size_t most_pages) {
   const Viewpoint& here = view_.viewpoint();
-  // Without the date, it could not place what it copied.
-  if (!here.has_date() || disk_is_behind_) most_pages = 0;
+  // Without the date, it could not place what it copied. Without its past, it would store again
+  // what it has.
+  if (!here.has_date() || !has_past_ || disk_is_behind_) most_pages = 0;
   if (const auto state = log_.state_for(here.now, source, most_pages)) {
     most_pages -= state->wanted.size();
     send(source, encode_message(kLogState, *state));

@@ -7,6 +7,7 @@
 
 #include "core/base/codec.h"
 #include "core/control/plan_revocations.h"
+#include "core/control/right_end.h"
 #include "core/control/test_history.h"
 #include "core/host/own_rights.h"
 #include "core/link/test_network.h"
@@ -645,6 +646,38 @@ TEST(ClusterView, HasRoomForTenThousandSitesAndTheirServers) {
   view.begin_turn({.role = Role::kSource});
   for (int index = 0; index < 11'000; ++index)
     ASSERT_NE(view.take_report({.summary = {.name = fmt::format("host-{}", index)}}), nullptr);
+}
+
+TEST(ClusterView, AHubThatStandsByDoesNotDeliverAFeedThatItsTakerHadByName) {
+  ClusterView view;
+  view.begin_turn({.date = UtcTime{1'800'000'000s}, .role = Role::kSource});
+  std::uint32_t sequence = 0;
+  const auto report = [&](const std::string& hub, std::string_view subject, std::string_view mark) {
+    view.take_report({.sequence = ++sequence,
+                      .summary{.name = "tv@" + hub, .given_site = "tv", .state = NodeState::kLive},
+                      .growing = Entry{.kind = std::string(kPlayedEntry),
+                                       .subject = std::string(subject),
+                                       .message = std::string(mark)}});
+    return std::ranges::count_if(view.snapshot().nodes, &NodeView::delivers);
+  };
+  EXPECT_EQ(report("b", kStandingBy, ""), 1);
+  EXPECT_EQ(report("a", "", kByName), 2);
+  EXPECT_EQ(report("a", kStandingBy, ""), 0) << "as after an upgrade";
+  EXPECT_EQ(report("b", "", kByName), 2);
+}
+
+TEST(Viewpoint, ATimedRightJustAfterAMatchIsOwedOnlyAsFarAsItIsLetOut) {
+  const UtcTime zero{1'800'000'000s};
+  for (const Duration longer : {0s, 1s, 3s, 6s}) {
+    const Rights rights{.grants = {{"world", {"oslo"}, {zero, zero + 10s + longer}}},
+                        .matches = {{"final", {"world"}, {zero, zero + 10s}}},
+                        .match_grants = {{"final", {"oslo"}}}};
+    const auto index = std::make_shared<RightsIndex>(rights, RightsIndex::Latencies{{"world", 4s}});
+    const Viewpoint here{.date = zero, .latency = 4s, .feed = "world", .roll{.rights = index}};
+    const UtcTime end = here.periods_of("oslo", kLetGoBefore).at(0).to;
+    EXPECT_TRUE(index->covers(node_id("oslo"), "world", end - 2ms));
+    EXPECT_FALSE(index->covers(node_id("oslo"), "world", end + 2ms));
+  }
 }
 
 TEST(EntryNumbers, CountsEachOnceInAnyOrderUpToTheLastNumber) {
