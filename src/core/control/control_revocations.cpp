@@ -12,8 +12,6 @@ namespace {
 constexpr Duration kWaitForNeighbours = 2s;
 /// A line may have been cut too recently for the feed to have stopped.
 constexpr Duration kCutShows = 1s;
-/// They go out in one burst, to an address that nothing has proved.
-constexpr size_t kMostNotices = 64;
 
 }  // namespace
 
@@ -154,7 +152,6 @@ std::vector<Bytes> Control::notices_for(const Certificate& refused) const {
   if (!revoked_.covers(name, refused.issued)) {
     for (const ControlRecord& page : decisions_->part_pages(name, false))
       notices.push_back(encode(page));
-    if (notices.size() > kMostNotices) notices.clear();
   } else if (const ControlRecord* revocation = revoked_.find(name)) {
     notices.push_back(encode(*revocation));
   }

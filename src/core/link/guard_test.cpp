@@ -356,6 +356,31 @@ TEST_F(GuardTest, AKeyWarnsAMonthAheadAndThenExpires) {
   expect_refused(late, "expired");
 }
 
+TEST_F(GuardTest, ARefusedKeyGetsAllItsNoticesHoweverManyThoughSomeAreLost) {
+  struct Host : LinkHost {
+    using LinkHost::LinkHost;
+    [[nodiscard]] std::vector<Bytes> notices_for(const Certificate& /*refused*/) const override {
+      std::vector<Bytes> all;
+      for (const std::uint32_t page : notices) all.push_back(encode(page));
+      return all;
+    }
+    void handle_notice(LocalTime /*now*/, ByteView notice) override {
+      notices.insert(decode<std::uint32_t>(notice).value());
+    }
+    std::set<std::uint32_t> notices;
+  };
+  network.loss = 0.05;
+  for (const std::uint32_t count : {1, 33, 64, 65, 300}) {
+    Host server(network, "server");
+    Host refused(network, "refused", Role::kEdge);
+    for (std::uint32_t page = 0; page < count; ++page) server.notices.insert(page);
+    server.links.revoke(network.now, refused.id(), kTestDate);
+    refused.dialling = {server.address};
+    EXPECT_TRUE(network.run_until([&] { return refused.notices == server.notices; }, 2min))
+        << count;
+  }
+}
+
 TEST_F(GuardTest, ASourceCannotKeepItsKeyAliveBySettingItsDateBack) {
   // The first ended before the relay's key was made. Only the hosts' dates show the second's end.
   for (const UtcTime issued : {kTestDate - (2 * kYear), kTestDate - (kYear / 2)}) {

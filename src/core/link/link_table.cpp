@@ -320,7 +320,15 @@ void LinkTable::send_notices(LocalTime now, const Remote& to, const wire::Hello&
       !notices_out_.allow(now)) {
     return;
   }
-  for (const Bytes& notice : listener_.notices_for(hello.certificate)) {
+  std::vector<Bytes> notices = listener_.notices_for(hello.certificate);
+  if (std::ssize(notices) > kNoticesAtOnce) {
+    size_t& next = next_notice_[hello.certificate.id()];
+    next %= notices.size();
+    std::ranges::rotate(notices, notices.begin() + static_cast<std::ptrdiff_t>(next));
+    notices.resize(kNoticesAtOnce);
+    next += kNoticesAtOnce;
+  }
+  for (const Bytes& notice : notices) {
     Bytes datagram = encode(wire::Header(wire::PacketType::kNotice, hello.index));
     Writer(datagram).raw(notice);
     endpoint_.transmit(to, datagram);

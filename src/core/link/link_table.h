@@ -85,9 +85,13 @@ class LinkTable {
   /// The visitors' links, by the id of their key.
   std::map<NodeId, std::vector<NodeId>> visits_;
   LocalTime next_tending_ = kLongAgo;
-  RateLimit notices_out_{20ms, 32};
+  /// They go out in one burst, to an address that nothing has proved.
+  static constexpr int kNoticesAtOnce = 32;
+  RateLimit notices_out_{20ms, kNoticesAtOnce};
+  /// For each refused key that has more than that: where its next refusal goes on.
+  std::map<NodeId, size_t> next_notice_;
   /// Each may cost the check of a signature.
-  RateLimit notices_in_{10ms, 32};
+  RateLimit notices_in_{10ms, kNoticesAtOnce};
 };
 
 }  // namespace lockstep
