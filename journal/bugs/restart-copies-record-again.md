@@ -6,6 +6,6 @@
 
 **Fix.** It copies only once it has read its own newest entries, and stores none of those again.
 
-**Test.** The script: 100 lines of 100 entries, after a restart and two upgrades.
+**Test.** The script: 100 lines of 100 entries, after a restart and two upgrades. Also `TelemetryTest.ASourceThatRestartsWithItsDiskCopiesOnlyWhatItLacks`.
 
 **Cost.** Catching up begins after that reading. Entries beyond the newest 32 MB may still be stored twice, and count once.

@@ -1003,6 +1003,20 @@ TEST_F(TelemetryTest, SourcesCatchUpOnWhatAnotherCollectedBeforeItsRestart) {
   EXPECT_EQ(main_.gaps_of("edge").size(), lines) << "what it has is not written again";
 }
 
+TEST_F(TelemetryTest, ASourceThatRestartsWithItsDiskCopiesOnlyWhatItLacks) {
+  auto& backup = cluster_.add("backup", Role::kSource);
+  auto missed = miss_one_a_second(0, 60);
+  for (int start = 0; start < 3; ++start) {
+    cluster_.run(20s);
+    backup.cut_off = true;
+    missed.merge(miss_one_a_second(missed.size(), 20));
+    backup.restart();
+    backup.cut_off = false;
+  }
+  cluster_.run(20s);
+  EXPECT_EQ(backup.gaps_of("edge"), missed);
+}
+
 TEST_F(TelemetryTest, WhatALeaderCouldNotStoreIsToldAgainAfterItsRestart) {
   auto missed = miss_one_a_second(0, 5);
   const size_t stored = main_.record.size();
