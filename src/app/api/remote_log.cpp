@@ -63,9 +63,10 @@ DeskAnswer RemoteLog::visit(const Turn& /*turn*/,
     } catch (const RefusedChange& refusal) {
       throw ApiFailure(kRefused, refusal.what());
     } catch (const std::runtime_error& error) {
-      if (std::string_view(error.what()).find(explain(wire::Reason::kRevoked)) !=
-          std::string_view::npos)
-        is_revoked_ = true;
+      for (const wire::Reason reason : {wire::Reason::kRevoked, wire::Reason::kExpired}) {
+        if (std::string_view(error.what()).find(explain(reason)) != std::string_view::npos)
+          is_revoked_ = true;
+      }
       visited_at_ = local_now();
       ++server_;
       if (tried == servers.size() || local_now() > end)
@@ -75,6 +76,12 @@ DeskAnswer RemoteLog::visit(const Turn& /*turn*/,
 }
 
 void RemoteLog::refuse_if_revoked() {
+  try {
+    // Without a key that is good, no server can be asked whether it is revoked.
+    std::ignore = settings_.load_key();
+  } catch (const std::runtime_error& error) {
+    throw ApiFailure(kUnavailable, error.what());
+  }
   const LocalTime now = local_now();
   std::unique_lock lock(asking_mutex_);
   if (now > asked_at_ + kAskAfterKeyEvery &&
@@ -85,7 +92,7 @@ void RemoteLog::refuse_if_revoked() {
   const auto [asking, patience] = std::pair(asking_, asked_at_ + kWaitForWordOnKey - now);
   lock.unlock();
   if (is_revoked_ || now > visited_at_.load() + kWordOnKeyLasts) asking.wait_for(patience);
-  if (is_revoked_) throw ApiFailure(kForbidden, "the API's own key is revoked");
+  if (is_revoked_) throw ApiFailure(kForbidden, "the API's own key is revoked, or has expired");
 }
 
 std::shared_ptr<const InForce> RemoteLog::in_force() {

@@ -34,7 +34,8 @@ class RemoteLog final : ServerDesk {
       : settings_(settings), client_(*this, settings.load_key()) {}
 
   /// For requests that need no key. It goes by what the servers last said, and asks them again
-  /// meanwhile, so that an operator still sees the status while they are down.
+  /// meanwhile, so that an operator still sees the status while they are down. A key that has
+  /// expired or cannot be read may be revoked too.
   void refuse_if_revoked();
   /// By the newest log among the servers that answer.
   std::shared_ptr<const InForce> in_force();

@@ -40,7 +40,8 @@ std::string share_revocations(const TokenStore& tokens, RemoteLog& log, const st
     const std::shared_ptr<const InForce> state = log.in_force();
     Change change;
     std::vector<std::string> names;
-    for (const ApiToken& token : tokens.all()) {
+    // A token whose file cannot be read logs nobody in.
+    for (const ApiToken& token : tokens.all(TokenStore::IfUnreadable::kLeaveOut)) {
       if (state->decisions->facts().contains(fact_of(token))) {
         if (!token.is_revoked) tokens.revoke(token.name);
       } else if (token.is_revoked) {

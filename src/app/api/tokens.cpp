@@ -1,6 +1,9 @@
 #include "app/api/tokens.h"
 
 #include <fmt/format.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -22,7 +25,27 @@ std::string hash_of(std::string_view token) {
   return fmt::format("{:02x}", fmt::join(digest_of(bytes_of(token)), ""));
 }
 
+/// While it lasts, what this thread makes as root belongs to the folder's owner. The API could not
+/// read it otherwise.
+class AsOwner {
+ public:
+  explicit AsOwner(const fs::path& folder) {
+    struct stat found{};
+    if (geteuid() != 0 || stat(folder.c_str(), &found) != 0) return;
+    setfsgid(found.st_gid);
+    setfsuid(found.st_uid);
+  }
+  ~AsOwner() {
+    if (geteuid() != 0) return;
+    setfsuid(0);
+    setfsgid(getegid());
+  }
+  AsOwner(const AsOwner&) = delete;
+  AsOwner& operator=(const AsOwner&) = delete;
+};
+
 void save(const fs::path& file, const ApiToken& token) {
+  const AsOwner owner(file.parent_path());
   Json json = token.json();
   json["hash"] = token.hash;
   write_whole(file, json_text(json, 2) + '\n', IfExists::kReplace);
@@ -80,6 +103,8 @@ Json ApiToken::json() const {
 }
 
 TokenStore::TokenStore(const fs::path& state_dir) : folder_(state_dir / "tokens") {
+  if (exists(folder_)) return;
+  const AsOwner owner(state_dir);
   // A token that is on the disk would still be lost with a folder that is not.
   if (fs::create_directories(folder_))
     checked(syncfs(lock_folder(folder_).get()), "cannot write " + folder_.string());
@@ -124,10 +149,14 @@ ApiToken TokenStore::log_in(std::string_view offered, UtcTime now) const {
   return stored;
 }
 
-std::vector<ApiToken> TokenStore::all() const {
+std::vector<ApiToken> TokenStore::all(IfUnreadable if_unreadable) const {
   std::vector<ApiToken> tokens;
   for (const fs::path& file : fs::directory_iterator(folder_)) {
-    if (file.extension() == kExtension) tokens.push_back(load(file));
+    try {
+      if (file.extension() == kExtension) tokens.push_back(load(file));
+    } catch (const std::runtime_error&) {
+      if (if_unreadable == IfUnreadable::kThrow) throw;
+    }
   }
   std::ranges::sort(tokens, {}, &ApiToken::name);
   return tokens;

@@ -53,8 +53,9 @@ class TokenStore {
   void revoke(const std::string& name) const;
   /// Throws ApiFailure unless it is valid now.
   [[nodiscard]] ApiToken log_in(std::string_view offered, UtcTime now) const;
+  enum class IfUnreadable : std::uint8_t { kThrow, kLeaveOut };
   /// By name, with those that have ended.
-  [[nodiscard]] std::vector<ApiToken> all() const;
+  [[nodiscard]] std::vector<ApiToken> all(IfUnreadable if_unreadable = IfUnreadable::kThrow) const;
 
  private:
   [[nodiscard]] std::filesystem::path file_of(std::string_view name) const;
