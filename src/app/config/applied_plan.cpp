@@ -210,13 +210,17 @@ std::optional<AppliedPlan> applied_plan_from(Bytes stored) {
     return unpack<AppliedPlan>(reader.rest());
   AppliedPlan applied;
   // An older release's file ends before the last fields.
-  const Bytes padding = encode(applied.given_up_join, applied.granted, applied.local_text);
+  const Bytes padding =
+      encode(applied.given_up_join, applied.granted, applied.local_text, applied.records_kept);
   Writer(stored).raw(padding);
   Reader reader(stored);
   reader.get(applied);
   // 0.3.0 stored all of a long local.toml, but only 16 bits of its length.
-  if (const ByteView rest = reader.rest(); applied.local_text && rest.size() > UINT16_MAX)
+  if (const size_t left = reader.rest().size(); applied.local_text && left > UINT16_MAX) {
+    const ByteView rest =
+        ByteView(stored).last(left + encode(std::exchange(applied.records_kept, {})).size());
     *applied.local_text += text_of(rest.first(rest.size() - padding.size()));
+  }
   return reader.ok() ? std::optional(applied) : std::nullopt;
 }
 
@@ -259,6 +263,10 @@ void AppliedPlan::review(const Config& own) {
     failure.clear();
     version -= 1ns;
   }
+  const Duration kept = own.keep_records.value_or(kForever);
+  if (std::exchange(records_kept.in_own_file, kept) != kept ||
+      own.planned_at > records_kept.version)
+    records_kept.planned = {};
   const Digest digest = digest_of(encode(own.planned_at, own.settings));
   if (std::exchange(own_file, digest) == digest) return;
   const bool is_older = own.planned_at < version;
@@ -284,6 +292,12 @@ void AppliedPlan::take(HostPart fresh) {
   } else {
     part = std::move(fresh);
   }
+}
+
+void AppliedPlan::note_records_kept(const Config& config) {
+  if (!part.settings) return;
+  records_kept.planned = config.keep_records.value_or(kForever);
+  records_kept.version = version;
 }
 
 std::optional<std::string> AppliedPlan::reloaded_fallback(const Config& own) const {

@@ -33,6 +33,18 @@ struct HostPart {
   static auto fields(auto& self) { return std::tie(self.settings, self.certificate, self.feeds); }
 };
 
+/// A deletion cannot be undone. So `keep_records` gets shorter only by a later plan or by an edit
+/// of that very setting, and never because a host goes back to older settings.
+struct RecordsKept {
+  /// By the latest plan that the host has run with, which is of that version. Zero if there is
+  /// none.
+  Duration planned{};
+  UtcTime version{};
+  Duration in_own_file{};
+
+  static auto fields(auto& self) { return std::tie(self.planned, self.version, self.in_own_file); }
+};
+
 struct AppliedPlan {
   /// Of the last part that came.
   UtcTime version{};
@@ -56,6 +68,7 @@ struct AppliedPlan {
   std::vector<std::string> granted;
   /// The last local.toml that the host could run with.
   std::optional<std::string> local_text;
+  RecordsKept records_kept;
   /// Why the present one is not in force, and whether the text has changed. These are not stored.
   std::string local_failure;
   bool has_new_local_text = false;
@@ -84,6 +97,8 @@ struct AppliedPlan {
   void review(const Config& own);
   /// Makes `fresh` the part, on trial.
   void take(HostPart fresh);
+  /// The host runs with the latest plan, as `config`.
+  void note_records_kept(const Config& config);
   /// The settings of `fallback`, with all of `part` that a reload takes up. Nothing, if the host
   /// could not start with those.
   [[nodiscard]] std::optional<std::string> reloaded_fallback(const Config& own) const;
@@ -120,7 +135,8 @@ struct AppliedPlan {
   static auto fields(auto& self) {
     return std::tie(self.version, self.signed_by, self.signer_issued, self.failure, self.part,
                     self.fallback, self.may_cut_off, self.has_lost_set, self.owners_settings,
-                    self.own_file, self.given_up_join, self.granted, self.local_text);
+                    self.own_file, self.given_up_join, self.granted, self.local_text,
+                    self.records_kept);
   }
 };
 

@@ -139,6 +139,8 @@ PlanFollower::PlanFollower(AppliedPlan& applied, const Config& config, Host& hos
       started_on_(utc_now()),
       trial_began_(applied.may_cut_off ? started_at_ : kLongAgo) {
   applied_.first_local_text = applied_.local_text;
+  // 0.5.0 stored none.
+  if (applied_.records_kept.planned == 0s) applied_.note_records_kept(config);
   if (const std::string why = std::exchange(applied_.load_failure, {}); !why.empty())
     events_.report(
         {Severity::kWarning, "state_unusable", why + "; the node starts from its own file"});
@@ -181,6 +183,7 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
   const HostPart in_force = applied.part;
   if (content) applied.take(*std::move(content));
   Config config = part ? config_with_part(applied, in_force, own) : applied.take_local_file(own);
+  if (content && !goes_back) applied.note_records_kept(config);
   keep_renewed_key(own, config.credentials);
   return {std::move(config), applied, before_local_edits(applied, own),
           applied.reloaded_fallback(own)};

@@ -383,7 +383,8 @@ TEST_F(PlanFollowerTest, APlanThatWasStoredWithoutAGivenUpJoinOpens) {
   AppliedPlan applied = AppliedPlan::load(own);
   applied.take({.settings = "join = '192.0.2.2:7000'\n"});
   Bytes stored = encode(applied);
-  stored.resize(stored.size() - encode(applied.given_up_join, applied.granted).size());
+  stored.resize(stored.size() -
+                encode(applied.given_up_join, applied.granted, applied.records_kept).size());
   std::filesystem::create_directories(own.state_dir);
   write_wrapped(AppliedPlan::file_in(own.state_dir), FileKind::kApplied, "", stored,
                 IfExists::kReplace);
@@ -394,7 +395,8 @@ TEST_F(PlanFollowerTest, LongTextsAreStoredWhole) {
   const Config own = read_config(file);
   AppliedPlan applied = AppliedPlan::load(own);
   applied.local_text = std::string(75'000, '#');
-  store(encode(applied));
+  const Bytes whole = encode(applied);
+  store(ByteView(whole).first(whole.size() - encode(applied.records_kept).size()));
   EXPECT_EQ(AppliedPlan::load(own).local_text, applied.local_text) << "as 0.3.0 stored it";
   const HostPart part{std::string(140'000, '#')};
   applied.take(HostPart::from_bytes(part.bytes()).value());
@@ -442,6 +444,31 @@ TEST_F(PlanFollowerTest, OnlyAChangeOfMeaningInTheOwnFileSetsAnAppliedPlanAside)
   const AppliedPlan edited = after("key = 'node.key'\njoin = '192.0.2.3:7000'\n");
   EXPECT_EQ(edited.part.settings, std::nullopt);
   EXPECT_TRUE(edited.is_just_set_aside);
+}
+
+TEST_F(PlanFollowerTest, GoingBackToOlderSettingsKeepsRecordsNoShorter) {
+  const std::string join = "join = '192.0.2.1:7000'\n";
+  const auto write_own = [&](const std::string& text) {
+    std::ofstream(file) << "key = 'node.key'\n" << join << text;
+  };
+  const auto after = [&](const AppliedPlan& applied, const std::optional<SealedPart>& part) {
+    store(PlanFollower::read(file, applied, part).applied.bytes());
+    return AppliedPlan::load(read_config(file));
+  };
+  const auto part = [&](const char* days, UtcTime at) {
+    return sealed(join + "keep_records = '" + days + " d'" + std::string(HostPart::kForced), at);
+  };
+  write_own("keep_records = '30 d'\n");
+  const AppliedPlan longer = after({}, part("400", kTestDate));
+  ASSERT_EQ(longer.records_kept.planned, 400 * 24h);
+  EXPECT_EQ(after(longer, part("30", kTestDate - 1h)).records_kept.planned, 400 * 24h)
+      << "an earlier part, as when the later one's operator is revoked";
+  EXPECT_EQ(after(longer, part("60", kTestDate + 1h)).records_kept.planned, 60 * 24h);
+  write_own("keep_records = '30 d'\nregion = 'north'\n");
+  EXPECT_EQ(after(longer, {}).part.settings, std::nullopt);
+  EXPECT_EQ(after(longer, {}).records_kept.planned, 400 * 24h);
+  write_own("keep_records = '20 d'\n");
+  EXPECT_EQ(after(longer, {}).records_kept.planned, 0s);
 }
 
 TEST_F(PlanFollowerTest, OnlyAForcedPartReplacesAnEdgesEditedFile) {

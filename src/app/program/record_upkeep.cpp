@@ -15,7 +15,8 @@ constexpr Duration kReviewEvery = 5min;
 
 }  // namespace
 
-void RecordUpkeep::tick(LocalTime now, const Config& config, const Certificate& key) {
+void RecordUpkeep::tick(LocalTime now, const Config& config, Duration least_kept,
+                        const Links& links) {
   if (is_done(work_)) {
     Findings found = work_.get();
     trouble_ = std::move(found.trouble);
@@ -27,11 +28,14 @@ void RecordUpkeep::tick(LocalTime now, const Config& config, const Certificate& 
   }
   if (!next_at_) next_at_ = now + kFirstAfter;
   if (work_.valid() || now < *next_at_) return;
-  next_at_ = now + kReviewEvery;
-  work_ = helpers_.run([folder = as_run_folder(config.state_dir), kept = config.keep_records, key] {
+  const std::optional<UtcTime> date = date_to_delete_by(utc_now(), links.peer_dates(now));
+  next_at_ = now + (date ? kReviewEvery : kFirstAfter);
+  work_ = helpers_.run([folder = as_run_folder(config.state_dir), kept = config.keep_records,
+                        least_kept, date, key = links.credentials().certificate] {
     Findings found;
     try {
-      if (kept) found.removed_days = remove_old_days(folder, *kept, utc_now(), key);
+      if (kept && date)
+        found.removed_days = remove_old_days(folder, std::max(*kept, least_kept), *date, key);
       if (exists(folder)) found.trouble = warning_of_room(folder, space(folder).available);
     } catch (const std::system_error& error) {
       found.trouble = std::string("the as-run record cannot be looked after: ") + error.what();

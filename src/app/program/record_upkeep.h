@@ -5,6 +5,7 @@
 
 #include "app/config/config.h"
 #include "core/base/event.h"
+#include "core/link/links.h"
 #include "os/net/helper_threads.h"
 
 namespace lockstep {
@@ -13,8 +14,8 @@ class RecordUpkeep {
  public:
   RecordUpkeep(HelperThreads& helpers, EventSink& events) : helpers_(helpers), events_(events) {}
 
-  /// `key` is the one in use. Call it a few times a second.
-  void tick(LocalTime now, const Config& config, const Certificate& key);
+  /// Call it a few times a second. `least_kept` outranks a shorter `keep_records`.
+  void tick(LocalTime now, const Config& config, Duration least_kept, const Links& links);
   /// In plain words, for the wall.
   [[nodiscard]] const std::optional<std::string>& trouble() const { return trouble_; }
 

@@ -222,7 +222,7 @@ void Runtime::take_turn() {
     host_.handle_date(local_now(), date);
     port_.review(start);
     host_troubles_.tick(start, port_.take_drops());
-    record_upkeep_.tick(start, config_, host_.links().credentials().certificate);
+    record_upkeep_.tick(start, config_, plan_.applied().records_kept.planned, host_.links());
     address_book_.tick(start);
     line_watch_.tick(start);
     ends_.tick(start, host_);
