@@ -30,9 +30,14 @@ std::ifstream open_file(const fs::path& path) {
 enum class Agreement : std::uint8_t { kWhole, kShortCopy, kNone };
 
 /// Passes on the entries that the seal or a stamp proves, and all of a file that was edited.
-Agreement read_lines(const fs::path& path, const AsRunSeal& seal,
+/// `may_lag` if it may have been copied before it was begun or closed, and its seal after that.
+Agreement read_lines(const fs::path& path, const AsRunSeal& seal, bool may_lag,
                      const std::function<void(NodeEntry)>& pass) {
-  if (!fs::exists(path)) return seal.written.length == 0 ? Agreement::kWhole : Agreement::kNone;
+  if (size_of(path) == 0) {
+    if (seal.written.length == 0) return Agreement::kWhole;
+    return may_lag ? Agreement::kShortCopy : Agreement::kNone;
+  }
+  const bool is_closed = seal.is_closed && !(may_lag && size_of(path) < seal.written.length);
   std::ifstream file = open_file(path);
   std::vector<NodeEntry> held;
   FileMark mark;
@@ -52,16 +57,16 @@ Agreement read_lines(const fs::path& path, const AsRunSeal& seal,
     // Checking a stamp is slow, and the seal or the last stamp will answer for those before it.
     if (has_written ? mark == seal.intended ||
                           (is_a_stamp && is_stamp(stamp, path, before_stamp, seal.signer))
-                    : is_a_stamp || seal.is_closed) {
+                    : is_a_stamp || is_closed) {
       release();
     }
     has_written = has_written || mark == seal.written;
   }
   file.clear();
   const auto size = static_cast<std::uint64_t>(file.tellg());
-  const bool could_be_a_copy = size == proven || (!seal.is_closed && size % kPageBytes == 0);
+  const bool could_be_a_copy = size == proven || (!is_closed && size % kPageBytes == 0);
   if (has_written && (size <= seal.intended.length || could_be_a_copy)) return Agreement::kWhole;
-  if (!has_written && !seal.is_closed && size < seal.written.length && could_be_a_copy &&
+  if (!has_written && !is_closed && size < seal.written.length && could_be_a_copy &&
       is_stamp(stamp, path, before_stamp, seal.signer)) {
     return Agreement::kShortCopy;
   }
@@ -79,6 +84,8 @@ struct Listing {
   std::vector<File> files;
   /// By folder.
   std::map<fs::path, std::optional<RecordHead>> heads;
+  /// Likewise, whatever the span.
+  std::map<fs::path, std::string> newest_days;
   std::string newest_day;
   bool has_later_days = false;
 };
@@ -88,7 +95,11 @@ Listing listing_of(const fs::path& folder, const std::set<fs::path>& paths, cons
   listing.heads[head_path(folder).parent_path()];
   for (const fs::path& path : paths) {
     const AsRunName name(path);
-    if (parse_utc(name.day)) listing.newest_day = std::max(listing.newest_day, name.day);
+    if (parse_utc(name.day)) {
+      std::string& newest = listing.newest_days[path.parent_path()];
+      newest = std::max(newest, name.day);
+      listing.newest_day = std::max(listing.newest_day, name.day);
+    }
     if (!name.bears_on(span)) {
       listing.has_later_days |= parse_utc(name.day) > span.to;
       continue;
@@ -123,6 +134,7 @@ class FolderReader {
   AsRunReading read(Listing listing) {
     std::vector<File>& all = listing.files;
     reading_.is_cut_short = listing.has_later_days;
+    newest_days_ = std::move(listing.newest_days);
     if (trust_.node) known_keys_.push_back(*trust_.node);
     for (const Inheritance& one : inheritances_) note_key(one.signer, one.authority);
     for (const File& file : all) {
@@ -192,6 +204,15 @@ class FolderReader {
   [[nodiscard]] bool is_doubtful(const File& file) const {
     return AsRunName(file.path).version == 1 ||
            (file.seal && is_given_up(file.seal->signer) && !is_inherited(file));
+  }
+
+  /// A backup lists its folder first, and reads each file later. So of the days that the node was
+  /// writing meanwhile, its seals may tell of more than it has.
+  [[nodiscard]] bool may_lag(const fs::path& file) const {
+    const auto newest = newest_days_.find(file.parent_path());
+    return (trust_.is_copy || file != folder_ / file.filename()) && AsRunName(file).version > 2 &&
+           newest != newest_days_.end() &&
+           parse_utc(AsRunName(file).day) >= parse_utc(newest->second).value() - 24h;
   }
 
   [[nodiscard]] bool is_in_span(const Entry& entry) const {
@@ -274,7 +295,7 @@ class FolderReader {
     const Certificate& signer = seal.signer;
     bool in_own_name = true;
     UtcTime reach{};
-    const Agreement agreement = read_lines(path, seal, [&](NodeEntry named) {
+    const Agreement agreement = read_lines(path, seal, may_lag(path), [&](NodeEntry named) {
       const bool first_hand = key_name(carrier_of(named.node)) == signer.name;
       in_own_name = in_own_name &&
                     (signer.role == Role::kSource || (first_hand && named.role == signer.role));
@@ -322,7 +343,7 @@ class FolderReader {
     const auto check = [&](const std::string& name, const auto& is_the_same) {
       const fs::path other = path.parent_path() / name;
       if (!has_copy(name, [](const File& its) { return fs::exists(seal_path(its.path)); })) {
-        edited(other, "it has been removed");
+        note_absence(other, name == seal.later);
       } else if (!has_copy(name,
                            [&](const File& its) { return !its.seal || is_the_same(*its.seal); })) {
         edited(other, "another file, or an older copy, has been put in its place");
@@ -358,13 +379,28 @@ class FolderReader {
     }
     for (const std::string& name : head ? head->files : std::vector<std::string>{}) {
       const std::string day = AsRunName(name).day;
-      const auto first = copies_.lower_bound(day);
-      const bool day_is_left = first != copies_.end() && first->first.starts_with(day);
       if (AsRunName(name).bears_on(span_) && !copies_.contains(name) &&
-          (day_is_left || day > newest_day)) {
-        edited(folder / name, "it has been removed");
+          (is_day_left(folder, day) || day > newest_day)) {
+        note_absence(folder / name, true);
       }
     }
+  }
+
+  /// `keep_records` deletes a day from one folder, and leaves what a backup has of it.
+  [[nodiscard]] bool is_day_left(const fs::path& folder, const std::string& day) const {
+    const bool is_deleted = day <= last_removed_day(folder);
+    for (auto at = copies_.lower_bound(day); at != copies_.end() && at->first.starts_with(day);
+         ++at) {
+      if (!is_deleted || at->second.path.parent_path() == folder) return true;
+    }
+    return false;
+  }
+
+  /// A file that another follows was there before any backup of that other began.
+  void note_absence(const fs::path& file, bool may_be_last) {
+    if (!may_be_last || !may_lag(file)) return edited(file, "it has been removed");
+    reading_.proof = std::max(reading_.proof, Proof::kUnchecked);
+    remark(file, "this copy lacks it: it was begun while the copy was made, or has been removed");
   }
 
   /// A file that has nothing in the span does not lower the proof of those that have.
@@ -390,6 +426,7 @@ class FolderReader {
   const EntryVisitor& visit_;
   std::vector<Inheritance> inheritances_;
   std::multimap<std::string, File> copies_;
+  std::map<fs::path, std::string> newest_days_;
   std::vector<Certificate> known_keys_;
   bool keeps_cover_ = false;
   /// The times of which the files that are not doubtful tell.
@@ -412,7 +449,7 @@ AsRunReading read_entries(const fs::path& folder, UtcTime from, UtcTime to, cons
                           const EntryVisitor& visit) {
   Listing listing = steady_listing_of(folder, {from, to});
   AsRunReading reading = FolderReader(folder, {from, to}, trust, visit).read(std::move(listing));
-  if (const std::string day = last_removed_day(folder); parse_utc(day) > from - 24h)
+  if (const std::string day = last_removed_day_with_backups(folder); parse_utc(day) > from - 24h)
     reading.deleted_until = day;
   return reading;
 }

@@ -16,7 +16,7 @@ enum class Proof : std::uint8_t {
   /// The same, but the node's last key has been revoked, so a thief could have written it too.
   kSealedByRevokedKey,
   /// It agrees with its seal as far as it goes, but the sealer cannot be checked, or the copy stops
-  /// short of its seal.
+  /// short of its seal or lacks the newest files.
   kUnchecked,
   /// It is from a release that made no seals.
   kUnsealed,
@@ -33,6 +33,9 @@ struct Trust {
   std::optional<Certificate> node;
   /// Up to when each node's keys are revoked.
   std::map<std::string, UtcTime> revoked;
+  /// No node writes in it, so it may be a backup that was made on air. Any folder below a record
+  /// is.
+  bool is_copy = false;
 };
 
 struct AsRunReading {

@@ -319,6 +319,86 @@ TEST_F(AsRunTest, OnlyDaysThatAreOverdueByASoundDateAreRemovedAndTheRestStaysSea
   EXPECT_EQ(proof(), Proof::kSealed);
 }
 
+TEST(Retention, GoesByADateThatThisHostAndMostOfItsPeersHaveReached) {
+  const UtcTime ahead = kStart + 1440h;
+  EXPECT_EQ(date_to_delete_by(ahead, {}), std::nullopt);
+  EXPECT_EQ(date_to_delete_by(ahead, {kStart}), kStart);
+  EXPECT_EQ(date_to_delete_by(ahead, {ahead, kStart}), kStart);
+  EXPECT_EQ(date_to_delete_by(kStart, {ahead, ahead}), kStart);
+  EXPECT_EQ(date_to_delete_by(kStart, {kStart, UtcTime{}, kStart}), kStart);
+}
+
+TEST_F(AsRunTest, ADayThatIsDeletedBesideABackupOfItLeavesTheRestSealed) {
+  write("saved", std::vector{entry("lima", kPlayedEntry, -9s, -5s)});
+  copy("saved", "one/restored");
+  write("one", match());
+  const Certificate key{.issued = kStart - 24h, .expires = kStart + 2400h};
+  ASSERT_EQ(remove_old_days(root_ / "one", 48h, kStart + 240h, key).size(), 1U);
+  EXPECT_EQ(proof(), Proof::kSealed);
+  copy("one", "two/restored");
+  report(-1h, 1h, {"two"});
+  EXPECT_EQ(reading_.deleted_until, "2027-06-14") << "a backup tells what it had lost too";
+}
+
+TEST_F(AsRunTest, ANoteOfADeletionExcusesNoDayThatIsLeftInPart) {
+  write("one", match());
+  key_ = key_of("main", Role::kSource, 1s);
+  write("one", match());
+  const fs::path second = file_of("one", "2027-06-14.2");
+  ASSERT_TRUE(fs::remove(second) && fs::remove(seal_path(second)));
+  std::ofstream(root_ / "one/deleted-until") << "2027-06-14";
+  EXPECT_EQ(proof(), Proof::kEdited);
+}
+
+TEST_F(AsRunTest, ABackupIsNeverEditedWhateverItsNodeDoesWhileItIsMade) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    fs::remove_all(root_);
+    fs::create_directories(root_ / "one/restored");
+    Random random(seed);
+    auto running = std::make_optional<AsRunFiles>(root_ / "live", key_);
+    Duration at = 0s;
+    const auto go_on = [&] {
+      if (const auto turn = random.next() % 6; turn == 0) {
+        running->close();
+        running.emplace(root_ / "live", key_);
+      } else if (turn == 1) {
+        key_ = key_of("main", Role::kSource, 1h + at);
+        running->change_key(key_);
+      }
+      running->append(std::vector{entry("lima", kPlayedEntry, at, at + 6s)});
+      at += 6s;
+    };
+    go_on();
+    go_on();
+    std::map<std::uint64_t, fs::path> listed;
+    for (const fs::path& file : fs::directory_iterator(root_ / "live"))
+      listed[random.next()] = file;
+    for (const auto& [turn, file] : listed) {
+      if (turn % 2 == 0) go_on();
+      fs::copy(file, root_ / "one/restored");
+    }
+    trust_.node = key_.certificate;
+    EXPECT_LE(proof(), Proof::kUnchecked) << seed << testing::PrintToString(reading_.remarks);
+    EXPECT_GE(total(0s, 1h).frames_played, 600U);
+  }
+}
+
+TEST_F(AsRunTest, ABackupMayLackOnlyTheLastFilesOfItsLastDaysAndIsThenNotSealed) {
+  for (int start = 0; start < 2; ++start) {
+    write("live", std::vector{entry("lima", kPlayedEntry, -48h, -48h + 5s),
+                              entry("lima", kPlayedEntry, 0s, 5s)});
+  }
+  for (const auto& [name, expected] : {std::pair{"2027-06-14.2", Proof::kUnchecked},
+                                       {"2027-06-14.1", Proof::kEdited},
+                                       {"2027-06-12.2", Proof::kEdited}}) {
+    copy("live", "one/restored");
+    const fs::path file = file_of("one", name);
+    ASSERT_TRUE(fs::remove(file) && fs::remove(seal_path(file)));
+    report(-50h, 1h);
+    EXPECT_EQ(reading_.proof, expected) << name;
+  }
+}
+
 TEST_F(AsRunTest, ADiskIsFillingWhenItHasNoRoomForAWeek) {
   write("one", match());
   const std::uint64_t day =

@@ -272,11 +272,20 @@ std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(c
   return all;
 }
 
+Json remarks_on_all(const std::vector<Report>& reports) {
+  if (reports.empty() || reports.front().remark_on_all.empty()) return Json::array();
+  return Json::array({reports.front().remark_on_all});
+}
+
 std::string matches_json(const std::vector<Report>& reports) {
   Json matches = Json::array();
   for (const Report& report : reports)
     matches.emplace_back(Json{{"match", report.match}}).update(whole_report_json(report));
-  return json_text({{"version", 1}, {"matches", std::move(matches)}}, 2) + '\n';
+  return json_text({{"version", 1},
+                    {"remarks", remarks_on_all(reports)},
+                    {"matches", std::move(matches)}},
+                   2) +
+         '\n';
 }
 
 }  // namespace lockstep

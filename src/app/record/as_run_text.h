@@ -20,6 +20,8 @@ struct Report {
   bool is_over = false;
   /// Another match's report has some of its time too.
   bool shares_time = false;
+  /// If it is one of several: why some others may be missing.
+  std::string remark_on_all;
 };
 
 /// In the report of a match, the lead of a right to the next match counts as nothing.
@@ -36,6 +38,8 @@ std::string report_json(const Report& report);
 
 /// The rows that `csv` gives for each match, under one heading and with the match's name last.
 std::string matches_csv(const std::vector<Report>& reports, std::string (*csv)(const Report&));
+/// What holds for all of them together.
+Json remarks_on_all(const std::vector<Report>& reports);
 std::string matches_json(const std::vector<Report>& reports);
 
 }  // namespace lockstep

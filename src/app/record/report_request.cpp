@@ -10,6 +10,7 @@
 #include "app/record/as_run_file.h"
 #include "app/record/recorded_match.h"
 #include "app/record/report_rows.h"
+#include "app/record/retention.h"
 #include "app/record/stored_match.h"
 #include "core/base/utc_text.h"
 #include "os/net/os_clock.h"
@@ -45,6 +46,8 @@ Folder find_folder(const fs::path& path) {
         as_run_folder(config.state_dir), own.certificate.feed, {{own.authority}, own.certificate}};
   } else if (fs::exists(as_run_folder(path))) {
     folder.path = as_run_folder(path);
+  } else {
+    folder.trust.is_copy = fs::canonical(path).filename() != as_run_folder({});
   }
   if (!fs::exists(folder.path)) {
     throw std::runtime_error("no record yet in " + folder.path.string());
@@ -284,6 +287,18 @@ void remark_on_overlap(Report& report, const KnownMatch& match, const KnownMatch
   }
 }
 
+/// Nothing tells any more which matches those days had, or who had bought them.
+std::string remark_on_deleted_matches(const std::vector<Folder>& folders) {
+  std::string day;
+  for (const Folder& folder : folders)
+    day = std::max(day, last_removed_day_with_backups(folder.path));
+  if (day.empty()) return {};
+  return fmt::format(
+      "keep_records has deleted a record up to the end of {}, so matches until then may be left "
+      "out.",
+      day);
+}
+
 /// Of each match that has begun, in order of kick-off.
 std::vector<Report> reports_of_matches(const ReportRequest& options,
                                        const std::vector<Folder>& folders) {
@@ -296,9 +311,12 @@ std::vector<Report> reports_of_matches(const ReportRequest& options,
   }
   if (begun.empty())
     throw NothingOnRecord("the record, with its stored plan, has no match that has begun");
+  const std::string remark = remark_on_deleted_matches(folders);
+  if (!remark.empty()) fmt::print(stderr, "{}\n", remark);
   std::vector<Report> reports;
   for (const auto& [from, match] : begun) {
     Report report = make_report(options, folders, match);
+    report.remark_on_all = remark;
     for (const KnownMatch& other : std::views::values(begun)) {
       if (other.title != match.title) remark_on_overlap(report, match, other);
     }

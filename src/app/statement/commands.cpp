@@ -4,7 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "app/config/config.h"
+#include "app/config/applied_plan.h"
 #include "app/keys/files.h"
 #include "app/record/print.h"
 #include "app/record/report_request.h"
@@ -65,8 +65,16 @@ void write_for_all(const fs::path& file, std::string_view text) {
   fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
 }
 
+/// An enrolled host's key file may still hold its first key, which the plan's folder had too.
+Credentials running_key(const fs::path& file) {
+  const Config own = read_config(file);
+  const AppliedPlan applied = AppliedPlan::load(own);
+  if (own.next_secret && applied.is_unread) throw std::runtime_error(applied.load_failure);
+  return applied.key_over(own);
+}
+
 void write_statement(StatementOptions options) {
-  const Credentials node = read_config(options.node).credentials;
+  const Credentials node = running_key(options.node);
   if (node.certificate.role == Role::kRelay) {
     throw std::runtime_error(options.node +
                              " is a relay's file, and its key is not the one that checks "

@@ -125,6 +125,7 @@ Json statement_json(const StatementHeading& heading, const std::vector<Report>& 
           {"signed_by", heading.signer},
           {"public_key", heading.public_key},
           {"final", std::ranges::all_of(reports, is_final)},
+          {"remarks", remarks_on_all(reports)},
           {"total", can_be_added ? total_of(matches) : Json()},
           {"matches", std::move(matches)}};
 }

@@ -93,6 +93,8 @@ std::string statement_page(const Json& statement) {
   if (statement.at("final") != true)
     html +=
         "<p><b>This is not final.</b> Some of its time is not over, or not yet all recorded.</p>\n";
+  for (const Json& remark : statement.at("remarks"))
+    html += fmt::format("<p><b>{}</b></p>\n", html_of(remark));
   html += summary(statement);
   for (const Json& match : statement.at("matches")) html += details(match);
   return html + fmt::format(
