@@ -181,9 +181,10 @@ PlanFollower::Reading PlanFollower::read(const std::filesystem::path& file, Appl
     if (!goes_back || !part->is_outdated) applied.failure.clear();
   }
   const HostPart in_force = applied.part;
+  const bool is_later_plan = content && !goes_back;
   if (content) applied.take(*std::move(content));
   Config config = part ? config_with_part(applied, in_force, own) : applied.take_local_file(own);
-  if (content && !goes_back) applied.note_records_kept(config);
+  if (is_later_plan) applied.note_records_kept(config);
   keep_renewed_key(own, config.credentials);
   return {std::move(config), applied, before_local_edits(applied, own),
           applied.reloaded_fallback(own)};

@@ -29,14 +29,16 @@ std::ifstream open_file(const fs::path& path) {
 
 enum class Agreement : std::uint8_t { kWhole, kShortCopy, kNone };
 
+Agreement agreement_of_empty(const AsRunSeal& seal, bool may_lag) {
+  if (seal.written.length == 0) return Agreement::kWhole;
+  return may_lag ? Agreement::kShortCopy : Agreement::kNone;
+}
+
 /// Passes on the entries that the seal or a stamp proves, and all of a file that was edited.
 /// `may_lag` if it may have been copied before it was begun or closed, and its seal after that.
 Agreement read_lines(const fs::path& path, const AsRunSeal& seal, bool may_lag,
                      const std::function<void(NodeEntry)>& pass) {
-  if (size_of(path) == 0) {
-    if (seal.written.length == 0) return Agreement::kWhole;
-    return may_lag ? Agreement::kShortCopy : Agreement::kNone;
-  }
+  if (size_of(path) == 0) return agreement_of_empty(seal, may_lag);
   const bool is_closed = seal.is_closed && !(may_lag && size_of(path) < seal.written.length);
   std::ifstream file = open_file(path);
   std::vector<NodeEntry> held;
