@@ -36,6 +36,7 @@ It found these in the new rules, before they landed:
 
 On 6,000 fresh days (simulated), 7.7 to 8.0% of the time that was one side's fault was `unknown`, and 95% of statements were final 20 s after the match. Three days had a false word, each with two faults within seconds.
 One was a cut that began in a pause, which is mended. In another a receiver was swapped half a second before an upgrade, and what it held is `ours`. In the third a stopped hub came back just as the statement was made, and a final one's blame changed.
+A later 2,000 had two. In one a hub was killed 4 s after a hang-up, and 19 frames that the hang-up took are `ours`. In the other a frozen hub was stopped, and 5 frames too many are played.
 
 ## Cost
 

@@ -74,8 +74,8 @@ void AirLog::tick(LocalTime now, const NodeStatus& status, const Roll& roll) {
   if (!open_ && leads(status) && (has_frames || roll.is_off_air))
     open_ = {.kind = std::string(kOffAirEntry), .from = date, .to = date, .dating = dating};
   if (!open_) return;
-  if (const std::optional<UtcTime> since = std::exchange(unled_since_, {}))
-    tell_unled({*since - roll.encoder_delay, date}, dating);
+  const UtcTime unled_since = std::exchange(unled_since_, {}).value_or(*status.date);
+  tell_unled({unled_since - roll.encoder_delay, date}, dating);
   const std::string_view subject = is_slate_up(status.input->legs) ? kSlate : "";
   if (has_frames && (open_->may_be_apart != status.may_be_apart || open_->subject != subject)) {
     begin_next(open_->kind, open_->to);
