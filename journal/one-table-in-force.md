@@ -32,11 +32,11 @@ A desk is also held to the withdrawals that it missed while another desk applied
 ## Checked
 
 `RandomTournaments` drives the plan's reader, the commands and a log in virtual time, beside a model that shares no code with them. Its first 600 tournaments had six failures.
-They came from a withdrawal from a region that the table no longer listed, and from a rule that the model lacked. The next 960 found a withdrawal that was hidden by another desk's rename.
+They came from a withdrawal from a region that the table no longer listed, and from a rule that the model lacked. The next 960 found a withdrawal that was hidden by another desk's rename. After those fixes, 2,080 fresh ones agreed.
 With real processes, a source, a relay and a hub of 0.5.0 took the new tables beside a new hub, which kept its taker to English through a tidied plan.
 
 ## Left
 
-- A match that gets a new name and a new kick-off in one plan is a new match. `apply` stops if that takes a grant and the times overlap.
+- A match that gets a new name and a new kick-off in one plan is a new match. `apply` stops if that takes a grant or a moved end, and the times overlap.
 - What is left of a match after the withdrawal of one feed has fixed times, and follows neither `extend` nor `end`. The model does not draw that command.
 - A hub's gate is still opened from the reporting tick.

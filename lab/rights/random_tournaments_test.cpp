@@ -404,7 +404,8 @@ class RandomTournaments : public testing::TestWithParam<int> {
     for (const Sale& sale : model_.granted()) {
       if (takes_away(sale, later)) expect_named(sale);
     }
-    const bool has_no_commands = !desk.has_missed_a_withdrawal && model_.sales == model_.plan.sales;
+    const bool has_no_commands =
+        !desk.has_missed_a_withdrawal && model_.ends.empty() && model_.sales == model_.plan.sales;
     if (has_no_commands || later.plan == model_.plan) {
       EXPECT_EQ(overlay.undone + overlay.overlaps, "");
     }

@@ -457,6 +457,13 @@ TEST_F(OverThePlan, ARenamedMatchKeepsItsGrantsItsWithdrawalsAndItsEnd) {
   EXPECT_EQ(matches_in_force(client.log().facts()).at(0).period.until, kKickOff + 150min);
 }
 
+TEST_F(OverThePlan, AMatchThatIsRenamedAndMovedAtOnceDoesNotLoseItsEndUnseen) {
+  move_end("final", 30min, {});
+  plan.matches.front().name = plan.match_grants.front().match = "last";
+  plan.matches.front().period.from += 1min;
+  EXPECT_THAT(overlay().undone, HasSubstr("last takes the place of final"));
+}
+
 TEST_F(OverThePlan, AGrantOfAMatchsVeryTimesStaysWhenThatMoves) {
   edit(owner, grant_rights, {"cup", {"oslo"}, plan.matches.front().right()});
   plan.matches.front().period = {kKickOff + 24h, kKickOff + 26h};

@@ -206,7 +206,7 @@ class Merger {
   [[nodiscard]] std::string describe_undone(const Rights& next, HeldRights withdrawn,
                                             UtcTime date) const {
     withdrawn.insert(withdrawn_.begin(), withdrawn_.end());
-    if (withdrawn.empty() && granted_.empty()) return {};
+    if (withdrawn.empty() && granted_.empty()) return describe_replaced_matches(next, date);
     Rights running = running_;
     running.matches = matches_;
     const Comparison comparison(std::move(running), next, still_granted_, date);
@@ -233,19 +233,24 @@ class Merger {
  private:
   /// One that gets another name and another kick-off at once cannot be told from a new one.
   [[nodiscard]] std::string describe_replaced_matches(const Rights& next, UtcTime date) const {
-    HeldRights lost;
-    for (const HeldRight& right : granted_) {
-      const auto was = std::ranges::find(matches_, right.match, &Rights::Match::name);
-      if (was == matches_.end() || was->period.until <= date ||
-          next.find_match(right.match) != nullptr)
-        continue;
-      const auto replaces_it = [&](const Rights::Match& match) {
-        return running_.find_match(match.name) == nullptr && match.period.overlaps(was->period) &&
-               std::ranges::find_first_of(match.feeds, was->feeds) != match.feeds.end();
-      };
-      if (std::ranges::any_of(next.matches, replaces_it)) lost.insert(right);
+    std::string lines;
+    for (const Rights::Match& was : matches_) {
+      if (next.find_match(was.name) != nullptr) continue;
+      const bool has_commands =
+          (!was.yields && was.period != running_.find_match(was.name)->period) ||
+          (was.period.until > date &&
+           std::ranges::count(granted_, was.name, &HeldRight::match) > 0);
+      const auto other = std::ranges::find_if(next.matches, [&](const Rights::Match& match) {
+        return running_.find_match(match.name) == nullptr && match.period.overlaps(was.period) &&
+               std::ranges::find_first_of(match.feeds, was.feeds) != match.feeds.end();
+      });
+      if (!has_commands || other == next.matches.end()) continue;
+      lines += fmt::format(
+          "  {} takes the place of {}, without its grants and its end; rename it first, and change "
+          "it after that\n",
+          other->name, was.name);
     }
-    return describe(lost, "replaced by a match of another name and time, and so taken from");
+    return lines;
   }
 
   /// A grant keeps its selection when the right that stated that leaves the plan.
