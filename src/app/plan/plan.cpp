@@ -111,6 +111,8 @@ std::vector<PlannedPort> ports_of(const Config& config) {
 
 /// In a larger plan, an edge's file lists only the feeds that it has a right to.
 constexpr size_t kMostFeedsListedUnasked = 64;
+/// Each idle stream costs a hub about 45 kB, and 12,000 of them most of a core.
+constexpr size_t kMostStreamsKeptReady = 2048;
 
 /// A new set gets its seal at once, or two operators with copies of its list would each draw their
 /// own.
@@ -479,17 +481,20 @@ class PlanReader {
       draft.set({"priority"}, to_array(order), priority_ ? line_of(*priority_) : 0);
   }
 
+  /// A taker may call a hub of the broadcaster's own for a feed before anyone is granted that.
+  [[nodiscard]] bool keeps_streams_ready(const PlannedHost& host) const {
+    const auto calls_it = [&](const auto& taker) { return contains(taker.second.via, host.name); };
+    const auto takers = static_cast<size_t>(std::ranges::count_if(plan_.takers, calls_it));
+    return !host.public_key && takers > 0 && takers * host.feeds.size() <= kMostStreamsKeptReady;
+  }
+
   /// An edge's file names only the feeds that the plan grants it, or that its own table names.
   void hide_others_feeds(size_t index, const RightsIndex& rights, std::vector<std::string> priority,
                          Draft& draft) {
     const PlannedHost& host = plan_.hosts[index];
     const HostTables& tables = tables_[index];
     std::vector<std::string> hidden = host.feeds;
-    // A taker may call a hub of the broadcaster's own for a feed before anyone is granted that.
-    const auto calls_it = [&](const auto& taker) { return contains(taker.second.via, host.name); };
-    if (tables.find("takes", "") ||
-        (!host.public_key && std::ranges::any_of(plan_.takers, calls_it)))
-      hidden.clear();
+    if (tables.find("takes", "") || keeps_streams_ready(host)) hidden.clear();
     std::erase_if(hidden, [&](const std::string& feed) {
       return feed == plan_.name || toml::node_view(tables.own.node())["feeds"][feed] ||
              rights.allows(node_id(host.name), feed, std::nullopt);
