@@ -6,7 +6,7 @@
 
 **Cause.** libsrt adopts a peer's filter, and allocates for each column. Reading its source showed a second way: it sizes a loss list by the peer's window, before it checks the key.
 
-**Fix.** A socket filter has the kernel drop a handshake whose filter has a number of over three digits, or whose window is larger than any libsrt can have. It guards callers' sockets too.
+**Fix.** A socket filter has the kernel drop a handshake whose filter has a number of over three digits, or whose window is over two million packets. Our first limit forgot that a smaller `mss` gives a buffer more packets (`large-srt-window-gets-no-answer`). It guards callers' sockets too.
 
 **What would not do.** The listener's callback is not shown the handshake. A filter of our own would be imposed on every receiver. Closing the connection once it is accepted comes after the allocation, which a larger number makes fatal.
 

@@ -100,7 +100,7 @@ void SrtDoors::listen_on(const Address& address) {
   // Until now the first got all. From here on a caller's address decides, and nobody is moved.
   if (all.size() > 1)
     all.front().peers->socket().set_option(SOL_SOCKET, SO_DETACH_REUSEPORT_BPF, 0);
-  for (const auto& [peers, socket] : all) {
+  for (const auto& [peers, socket, passed] : all) {
     screen_.guard(socket.id(), peers, failure);
     srt_checked(srt_listen(socket.id(), kBacklog), failure);
     poller_.add(socket.id(), SRT_EPOLL_IN);
@@ -135,8 +135,10 @@ void SrtDoors::wait() const { poller_.wait(kTendEvery); }
 
 std::optional<SrtSocket> SrtDoors::accept() {
   if (door_) open_called_addresses(*door_);
-  for (const auto& [address, listening] : sockets_) {
-    const auto& [peers, socket] = listening;
+  const SrtCalls wanted = screen_.has_failing_callers() ? SrtCalls::kHalf : SrtCalls::kAll;
+  for (auto& [address, listening] : sockets_) {
+    auto& [peers, socket, passed] = listening;
+    if (std::exchange(passed, wanted) != wanted) filter_handshakes(peers->socket(), wanted);
     peers->tend(local_now());
     sockaddr_storage storage{};
     auto* from = reinterpret_cast<sockaddr*>(&storage);

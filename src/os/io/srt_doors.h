@@ -13,6 +13,7 @@
 #include <map>
 #include <optional>
 
+#include "os/io/srt_handshake_filter.h"
 #include "os/io/srt_screen.h"
 #include "os/net/udp_receiver.h"
 
@@ -43,6 +44,7 @@ class SrtDoors {
   struct Listening {
     std::shared_ptr<SrtPeers> peers;
     SrtSocket socket;
+    SrtCalls passed = SrtCalls::kAll;
   };
 
   void listen_on(const Address& address);

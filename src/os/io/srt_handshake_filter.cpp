@@ -5,18 +5,21 @@
 
 #include <vector>
 
-#include "os/io/srt_tuning.h"
-
 namespace lockstep::io {
 namespace {
 
 // Places in a datagram, with its UDP header, by section 3.2.1 of draft-sharabayko-srt.
 constexpr std::uint32_t kControlType = 8;
 constexpr std::uint32_t kWindow = 40;
+constexpr std::uint32_t kStep = 44;
 constexpr std::uint32_t kExtensions = 72;
 constexpr std::uint32_t kHandshake = 0x8000;
+/// The first step, for which a listener allocates nothing.
+constexpr std::uint32_t kInduction = 1;
 constexpr std::uint32_t kFilterExtension = 7;
 
+/// libsrt's largest buffer of 2 GiB, in packets of 1 KiB.
+constexpr std::uint32_t kLargestWindow = 1U << 21U;
 /// libsrt sends at most six.
 constexpr int kMostExtensions = 8;
 /// "fec,cols:999,rows:-999,layout:staircase,arq:always" has thirteen.
@@ -95,13 +98,18 @@ void refuse_long_numbers(Program& program) {
 
 }  // namespace
 
-void drop_oversized_handshakes(const UdpSocket& port) {
+void filter_handshakes(const UdpSocket& port, SrtCalls passed) {
   Program program;
   program.add(BPF_LD | BPF_H | BPF_ABS, kControlType);
   program.end_unless(BPF_JEQ, kHandshake, kPass);
   program.add(BPF_LD | BPF_W | BPF_ABS, kWindow);
-  // No libsrt has a larger buffer to offer.
-  program.end_if(BPF_JGT, kMostSrtPackets, kDrop);
+  program.end_if(BPF_JGT, kLargestWindow, kDrop);
+  if (passed == SrtCalls::kHalf) {
+    program.add(BPF_LD | BPF_W | BPF_ABS, kStep);
+    program.end_if(BPF_JEQ, kInduction, kPass);
+    program.add(BPF_LD | BPF_W | BPF_ABS, SKF_AD_OFF + SKF_AD_RANDOM);
+    program.end_if(BPF_JSET, 1, kDrop);
+  }
   find_filter(program);
   refuse_long_numbers(program);
   const sock_fprog filter{static_cast<std::uint16_t>(program.steps.size()), program.steps.data()};

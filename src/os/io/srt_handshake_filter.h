@@ -8,7 +8,11 @@
 
 namespace lockstep::io {
 
+/// A caller that is refused calls again at once, but one that is not answered only after 250 ms. So
+/// to drop half of all calls slows the wrong ones twentyfold, and shuts no rightful one out.
+enum class SrtCalls : std::uint8_t { kAll, kHalf };
+
 /// A matrix has at most 999 columns and 999 rows. Throws std::system_error.
-void drop_oversized_handshakes(const UdpSocket& port);
+void filter_handshakes(const UdpSocket& port, SrtCalls passed = SrtCalls::kAll);
 
 }  // namespace lockstep::io

@@ -28,7 +28,7 @@ Words handshake_of(std::uint32_t window, const std::string& filter, size_t other
 /// It is followed by a packet of data, so that nothing has to be awaited in vain.
 bool passes_filter(Words words) {
   const UdpSocket port(Address::v4(INADDR_LOOPBACK, 0));
-  drop_oversized_handshakes(port);
+  filter_handshakes(port);
   UdpReceiver receiver(port);
   const SocketAddress name(port.address());
   std::ranges::transform(words, words.begin(), htonl);

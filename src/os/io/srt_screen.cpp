@@ -18,8 +18,11 @@ namespace {
 constexpr size_t kMostRefusalsKept = 64;
 /// libsrt makes a call's buffers before it checks the key, and keeps them for this long.
 constexpr Duration kFailedCallLasts = 2s;
-/// In that time. Beyond them, a host whose call has failed must wait its turn for that stream, and
-/// beyond twice as many for any.
+/// In that time. From so many, all calls are slowed for a while.
+constexpr size_t kManyFailedCalls = 3;
+constexpr Duration kSlowedFor = 10s;
+/// Only a program that does not wait for answers, or a crowd, gets so far. A host whose call has
+/// failed must then wait its turn for that stream, and beyond twice as many for any.
 constexpr size_t kMostFailedCalls = 64;
 /// The first handshake that carries a key.
 constexpr int kHandshakeWithKey = 5;
@@ -54,6 +57,7 @@ struct SrtScreen::State {
     Stream stream;
   };
   std::deque<FailedCall> failed;
+  LocalTime slowed_until = kLongAgo;
 
   [[nodiscard]] Stream find(std::string_view id) const {
     for (const std::string_view wanted : {id, std::string_view{}}) {
@@ -147,6 +151,7 @@ int judge(void* key, SRTSOCKET caller, int handshake, const sockaddr* from, cons
     if (const auto still = post.screen.lock()) {
       still->admitted.erase(caller);
       still->failed.push_back({local_now(), host_address(address), stream});
+      if (still->failed.size() >= kManyFailedCalls) still->slowed_until = local_now() + kSlowedFor;
       still->refuse({address, stream, explain_own_refusal(reason)});
     }
   });
@@ -195,6 +200,11 @@ SrtScreen::Stream SrtScreen::seat(SrtSocket& caller) {
     return nullptr;
   caller.keep(state_->seat_of(*stream));
   return stream;
+}
+
+bool SrtScreen::has_failing_callers() const {
+  const std::lock_guard lock(screens_mutex);
+  return local_now() < state_->slowed_until;
 }
 
 std::vector<SrtScreen::Refusal> SrtScreen::take_refusals() {

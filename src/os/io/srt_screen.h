@@ -43,6 +43,8 @@ class SrtScreen {
   /// Null if that has gone, or has no seat left.
   Stream seat(SrtSocket& caller);
   std::vector<Refusal> take_refusals();
+  /// Whether calls have lately failed so often that they should be slowed.
+  [[nodiscard]] bool has_failing_callers() const;
 
   struct State;
 

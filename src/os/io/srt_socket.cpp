@@ -226,7 +226,7 @@ UdpSocket SrtSocket::bind(const Place& place, bool shared, std::string_view fail
 }
 
 void SrtSocket::use(const UdpSocket& port, std::string_view failure) const {
-  drop_oversized_handshakes(port);
+  filter_handshakes(port);
   // libsrt expects it to block, and will close it.
   checked(fcntl(port.descriptor(), F_SETFL, 0), failure);
   const int theirs = checked(fcntl(port.descriptor(), F_DUPFD_CLOEXEC, 0), failure);
@@ -268,7 +268,7 @@ SrtSocket SrtSocket::call(const StreamUrl& url, Worker& worker,
     UdpSocket port = socket.bind(place, /*shared=*/false, failure);
     socket.record_ = std::make_shared<SrtPeers>(std::move(port), socket.peer_);
   }
-  if (socket.record_) drop_oversized_handshakes(socket.record_->socket());
+  if (socket.record_) filter_handshakes(socket.record_->socket());
   const SocketAddress name(socket.peer_);
   // The socket's state reads as broken for a moment while libsrt takes the answer.
   const SrtPoller ending;

@@ -79,7 +79,7 @@ class TunnelServer::State {
     tunnel::Places::Place* place =
         places_.take(tunnel::address_of(from.address(), from.port()), [&stream] {
           boost::system::error_code ignored;
-          stream.next_layer().close(ignored);
+          std::ignore = stream.next_layer().close(ignored);
         });
     if (place == nullptr) {
       has_refused = true;
