@@ -8,6 +8,8 @@
 
 **Fix.** `change_of_control` makes the entry for every way in. It refuses a feed or host that the plan lacks, and names the feed in the answer. A control that is in the log can still be undone.
 
-**Cost.** In a planned set, `pin` and `ban` need `--force` for a host that was admitted by hand, and the API cannot name one. A set without a plan has no list of names, so nothing is checked there.
+**Cost.** In a planned set, `pin` and `ban` need `--force` for a host that was admitted by hand, and the API cannot name one. A set without a plan goes by the feeds that its sources have told of, and checks no host.
+
+**What failed.** A second independent check found that the first fix did nothing without a plan, and refused `unban` beside a source once the plan had dropped a relay that was banned for the whole set. `slate-for-unknown-feed-without-a-plan` and `ban-outlives-its-relay` in `tests/cases/guards` show those.
 
 `PlannedNames.*` and `tests/cases/newcomer/slate-for-unknown-feed-says-done.py` show it.

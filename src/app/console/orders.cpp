@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <thread>
 
 #include "app/config/config.h"
@@ -96,7 +97,12 @@ OrderChannel::Advised OrderChannel::give_control(const DeskRequest& request) {
   const bool is_latency = control.kind == RecordKind::kLatency && control.in_force;
   std::string advice = ask_beside(Verb::kAdvise, request);
   DeskAnswer answer = decide(request, [&](const LogClient& client, const std::string& author) {
-    Change change = change_of_control(client.log().facts(), request, client.date(), author);
+    std::vector<std::string> published;
+    // A latency is not done until a feed is seen to take it, so it needs no guess.
+    if (!is_latency)
+      std::ranges::copy(std::views::keys(client.least_latencies()), std::back_inserter(published));
+    Change change = change_of_control(client.log().facts(), request, client.date(), author,
+                                      std::array{std::string(kEvery)}, published);
     if (control.kind == RecordKind::kSlateOn && control.in_force) {
       require_planned_slates(client.log().facts(), request.name);
       if (advice.empty() && client.log().facts().under(fact::kFeed).empty()) advice = kSlateUnknown;

@@ -238,10 +238,11 @@ TEST_F(PlannedNames, NorForSuchAHostUnlessItIsForced) {
   expect_refusal(order({.kind = kBan, .subject = "oslo"}), "no relay named oslo");
   expect_refusal(order({.kind = kPin, .subject = "Oslo", .argument = "north"}), "no edge named");
   expect_refusal(order({.kind = kPin, .subject = "oslo", .argument = "west"}), "no relay named");
-  expect_refusal(order({.kind = kBan, .subject = "west", .in_force = false}), "no relay named");
   DeskRequest forced = order({.kind = kBan, .subject = "west"});
   forced.is_forced = true;
   give_control(forced);
+  EXPECT_THROW(give_control(order({.kind = kBan, .subject = "West", .in_force = false})),
+               RefusedChange);
   EXPECT_THAT(keys_under(fact::kControl), testing::SizeIs(1));
   give_control(order({.kind = kBan, .subject = "west", .in_force = false}));
   EXPECT_THAT(keys_under(fact::kControl), IsEmpty());

@@ -16,19 +16,22 @@ void require_planned_host(const FactMap& facts, const std::string& name, Role ro
   throw RefusedChange(fmt::format("the plan has no {} named {}", to_string(role), name));
 }
 
-void require_planned_names(const FactMap& facts, const DeskRequest& request,
-                           std::span<const std::string> own_feeds) {
-  const std::string& feed = request.name;
-  if (!feed.empty() && feed != kEvery && !facts.under(fact::kFeed).empty() &&
-      !facts.contains(fact::key(fact::kFeed, feed)) && std::ranges::count(own_feeds, feed) == 0) {
-    const auto match = facts.get<MatchFact>(fact::key(fact::kMatch, feed));
-    throw RefusedChange(fmt::format(
-        "the plan has no feed named {}{}", feed,
-        match ? fmt::format("; that match is on {}", fmt::join(match->feeds, ", ")) : ""));
+void require_known_feed(const FactMap& facts, const std::string& feed,
+                        std::span<const std::string> published) {
+  if (feed.empty() || feed == kEvery || facts.contains(fact::key(fact::kFeed, feed)) ||
+      std::ranges::count(published, feed) > 0)
+    return;
+  if (facts.under(fact::kFeed).empty()) {
+    if (published.empty()) return;
+    throw RefusedChange("no source is known to have a feed named " + feed);
   }
-  // A host may have been admitted by hand.
-  if (request.is_forced) return;
-  const ControlRecord& control = request.records.front();
+  const auto match = facts.get<MatchFact>(fact::key(fact::kMatch, feed));
+  throw RefusedChange(fmt::format(
+      "the plan has no feed named {}{}", feed,
+      match ? fmt::format("; that match is on {}", fmt::join(match->feeds, ", ")) : ""));
+}
+
+void require_planned_hosts(const FactMap& facts, const ControlRecord& control) {
   if (control.kind == RecordKind::kBan) require_planned_host(facts, control.subject, Role::kRelay);
   if (control.kind != RecordKind::kPin) return;
   require_planned_host(facts, control.subject, Role::kEdge);
@@ -38,22 +41,32 @@ void require_planned_names(const FactMap& facts, const DeskRequest& request,
 }  // namespace
 
 Change change_of_control(const FactMap& facts, const DeskRequest& request, UtcTime date,
-                         const std::string& author, std::span<const std::string> own_feeds) {
+                         const std::string& author, std::span<const std::string> scope,
+                         std::span<const std::string> published) {
   const ControlRecord& control = request.records.front();
+  // What is in the log can be undone, even once the plan has dropped its names.
+  const auto undoes = [&](std::string_view feed) {
+    return !control.in_force && facts.contains(fact::control(feed, control.kind, control.subject));
+  };
+  if (!undoes(request.name)) require_known_feed(facts, request.name, published);
+  const auto is_undone = [&](const auto& held) { return undoes(fact::word(held.first, 1)); };
+  const auto is_alike = [&](const auto& held) {
+    return fact::word(held.first, 2) == fact::word_for(control.kind);
+  };
+  // A slip in an undoing does harm only if it leaves another in force.
+  const auto controls = facts.under(fact::kControl);
+  const bool matters = control.in_force || (std::ranges::any_of(controls, is_alike) &&
+                                            std::ranges::none_of(controls, is_undone));
+  // A host may also have been admitted by hand.
+  if (matters && !request.is_forced) require_planned_hosts(facts, control);
+
   const Period period = request.period(date);
-  const std::array named{request.name.empty() ? std::string(kEvery) : request.name};
   Change change{.summary = describe(control) + period_text({.until = period.until})};
   if (!request.name.empty()) change.summary += fmt::format(" (feed {})", request.name);
-  for (const std::string& feed : request.name.empty() && !own_feeds.empty()
-                                     ? own_feeds
-                                     : std::span<const std::string>(named)) {
+  for (const std::string& feed : request.name.empty() ? scope : std::span(&request.name, 1)) {
     std::ranges::move(edits_for_control(facts, control, feed, period, author),
                       std::back_inserter(change.edits));
   }
-  // What is in the log can be undone, even once the plan has dropped its names.
-  const auto is_there = [&](const Edit& edit) { return facts.contains(edit.key); };
-  if (control.in_force || std::ranges::none_of(change.edits, is_there))
-    require_planned_names(facts, request, own_feeds);
   return change;
 }
 

@@ -4,11 +4,13 @@
 
 namespace lockstep {
 
-/// What a control comes to, by whichever way it is ordered. A source gives its `own_feeds`, and
-/// acts on those if the request names none. Any other signer then acts on the whole set.
+/// What a control comes to, by whichever way it is ordered. If the request names no feed, it is for
+/// those in `scope`. Beside the plan's feeds it may name those that sources are known to have
+/// `published`.
 ///
-/// Throws RefusedChange if nobody could obey it, since its end has passed or the plan lacks a name.
+/// Throws RefusedChange if nobody could obey it, since its end has passed or a name is unknown.
 Change change_of_control(const FactMap& facts, const DeskRequest& request, UtcTime date,
-                         const std::string& author, std::span<const std::string> own_feeds = {});
+                         const std::string& author, std::span<const std::string> scope,
+                         std::span<const std::string> published);
 
 }  // namespace lockstep

@@ -74,7 +74,7 @@ Change change_for(const DeskRequest& request, const FactMap& facts, const Creden
   } else {
     if (request.name.empty()) feeds = own.published_feeds();
     change = change_of_control(facts, request, date, std::string(key_name(own.certificate.name)),
-                               own.published_feeds());
+                               feeds, own.published_feeds());
   }
   for (const std::string& feed : feeds) {
     const std::optional<Credentials> key = own.for_feed(feed);
