@@ -10,6 +10,8 @@
 
 **Weighed.** One secret that is drawn again at each revocation would let a desk that is offline agree with the others more often. But it must notice every way of revoking, including by hand, and one that it missed would leave the hole open.
 
-**Cost.** If another desk has added a taker, `plan` alone writes a page with another passphrase, until `apply` is run at that desk. A `grant` by the program of 0.5.0 drops the new secrets from the table.
+**Cost.** If another desk has added a taker, `plan` alone writes a page with another passphrase, until `apply` is run at that desk. It says so.
+
+**What failed.** A second independent check found two holes. A `grant` by the program of 0.5.0 dropped the new secrets from the table, so the next `apply` changed a passphrase; the folder's secret now stands in. And a second desk gave a removed taker's secret back; a folder's table that has been in force no longer counts. Their scripts are in `tests/cases/hubs`.
 
 `PlanTest.ATakersPassphraseFollowsFromNothingThatWasKnownBefore` and both scripts show it.

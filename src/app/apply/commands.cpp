@@ -104,7 +104,8 @@ class Application {
     // The secrets are the set's, and a folder that does not know one would draw its own.
     if ((running_.seal && running_.seal != plan_.seal) ||
         running_.taker_secrets != plan_.taker_secrets) {
-      plan_ = read_plan(document, running_);
+      const UtcTime own = admitted_.rights.read().value_or(FiledTable{}).stamp.serial;
+      plan_ = read_plan(document, running_, facts_.contains(fact::seen(own)));
       wanted_.seal = plan_.seal;
       wanted_.taker_secrets = plan_.taker_secrets;
     }

@@ -126,7 +126,7 @@ class PlanReader {
  public:
   explicit PlanReader(Document& document) : document_(document), top_(document) {}
 
-  Plan read(const Rights& running) && {
+  Plan read(const Rights& running, bool was_in_force) && {
     Rights last;
     if (const auto setting = top_.require("name", R"("cup")")) {
       const std::optional<std::string> name = setting->text();
@@ -146,6 +146,7 @@ class PlanReader {
     for (size_t host = 0; host < plan_.hosts.size(); ++host) find_takers(host);
     if (const auto setting = top_.find("takers", R"({ tv2 = { via = "hub-1" } })"))
       takers_.read(*setting, plan_);
+    if (was_in_force) last.hosts.clear();
     PlanTakers::give_secrets(plan_, running, last);
     priority_ = top_.find("priority", R"(["match-a", "match-b"])");
     if (priority_) order_ = read_names(*priority_, "feed", plan_.feeds);
@@ -644,8 +645,8 @@ class PlanReader {
 
 }  // namespace
 
-Plan read_plan(Document& document, const Rights& running) {
-  return PlanReader(document).read(running);
+Plan read_plan(Document& document, const Rights& running, bool was_in_force) {
+  return PlanReader(document).read(running, was_in_force);
 }
 
 }  // namespace lockstep

@@ -86,7 +86,8 @@ struct Plan {
 };
 
 /// Throws std::runtime_error, with a line for each mistake that gives its place and its cure.
-/// The secrets in the `running` table outrank those that the plan's folder knows.
-Plan read_plan(Document& document, const Rights& running = {});
+/// The secrets in the `running` table outrank those that the plan's folder knows. If the folder's
+/// table `was_in_force`, a taker that only the folder knows has been removed since.
+Plan read_plan(Document& document, const Rights& running = {}, bool was_in_force = false);
 
 }  // namespace lockstep

@@ -198,8 +198,17 @@ void PlanTakers::give_secrets(Plan& plan, const Rights& running, const Rights& l
     const auto table = known_from.find(name);
     if (table == known_from.end()) {
       plan.taker_secrets[name] = random_seed();
+      if (running.hosts.empty() && !last.hosts.empty() && !plan.operators.empty()) {
+        plan.warnings.push_back(fmt::format(
+            "{} has a new passphrase. If an operator has added it already, run `lockstep apply` "
+            "here before you send its page",
+            name));
+      }
     } else if (table->second->taker_secrets.contains(name)) {
       plan.taker_secrets[name] = table->second->taker_secrets.at(name);
+    } else if (last.seal == running.seal && last.taker_secrets.contains(name)) {
+      // A command of 0.5.0 drops from the table what it does not know.
+      plan.taker_secrets[name] = last.taker_secrets.at(name);
     }
   }
 }
