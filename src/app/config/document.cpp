@@ -55,20 +55,6 @@ size_t line_of_deep_key(std::string_view text) {
   return 0;
 }
 
-size_t edit_distance(std::string_view from, std::string_view to) {
-  std::vector<size_t> row(to.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char letter : from) {
-    size_t diagonal = row[0]++;
-    for (size_t i = 0; i < to.size(); ++i) {
-      const bool same = std::tolower(static_cast<unsigned char>(letter)) == to[i];
-      const size_t best = std::min({row[i] + 1, row[i + 1] + 1, diagonal + (same ? 0 : 1)});
-      diagonal = std::exchange(row[i + 1], best);
-    }
-  }
-  return row.back();
-}
-
 }  // namespace
 
 std::string read_text(const std::filesystem::path& path) {
@@ -94,16 +80,6 @@ std::string read_text(const std::filesystem::path& path) {
   }
   if (bytes.starts_with("\xef\xbb\xbf")) bytes.erase(0, 3);
   return bytes;
-}
-
-std::optional<std::string_view> nearest_word(std::string_view word,
-                                             const std::set<std::string_view>& known) {
-  const auto distance = [&](std::string_view other) {
-    return word.starts_with(other) ? 1 : edit_distance(word, other);
-  };
-  const auto nearest = std::ranges::min_element(known, {}, distance);
-  if (nearest == known.end() || distance(*nearest) > 2) return std::nullopt;
-  return *nearest;
 }
 
 Document::Document(const std::filesystem::path& path) : Document(path, read_text(path)) {}

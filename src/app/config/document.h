@@ -13,14 +13,12 @@
 #include <string>
 #include <vector>
 
+#include "core/base/nearest_word.h"
+
 namespace lockstep {
 
 /// A file that a person has saved, as UTF-8 with no byte-order mark. Throws std::runtime_error.
 std::string read_text(const std::filesystem::path& path);
-
-/// The one of `known` that `word` may be a slip for.
-std::optional<std::string_view> nearest_word(std::string_view word,
-                                             const std::set<std::string_view>& known);
 
 /// A TOML file, and the mistakes found in it so far.
 class Document {

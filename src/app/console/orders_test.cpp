@@ -238,13 +238,14 @@ TEST_F(PlannedNames, NorForSuchAHostUnlessItIsForced) {
   expect_refusal(order({.kind = kBan, .subject = "oslo"}), "no relay named oslo");
   expect_refusal(order({.kind = kPin, .subject = "Oslo", .argument = "north"}), "no edge named");
   expect_refusal(order({.kind = kPin, .subject = "oslo", .argument = "west"}), "no relay named");
-  DeskRequest forced = order({.kind = kBan, .subject = "west"});
+  DeskRequest forced = order({.kind = kBan, .subject = "north2"});
+  expect_refusal(forced, "no relay named north2");
   forced.is_forced = true;
   give_control(forced);
-  EXPECT_THROW(give_control(order({.kind = kBan, .subject = "West", .in_force = false})),
+  EXPECT_THROW(give_control(order({.kind = kBan, .subject = "north3", .in_force = false})),
                RefusedChange);
   EXPECT_THAT(keys_under(fact::kControl), testing::SizeIs(1));
-  give_control(order({.kind = kBan, .subject = "west", .in_force = false}));
+  give_control(order({.kind = kBan, .subject = "north2", .in_force = false}));
   EXPECT_THAT(keys_under(fact::kControl), IsEmpty());
 }
 

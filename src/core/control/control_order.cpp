@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/base/nearest_word.h"
 #include "core/control/fact_keys.h"
 
 namespace lockstep {
@@ -31,8 +32,16 @@ void require_known_feed(const FactMap& facts, const std::string& feed,
       match ? fmt::format("; that match is on {}", fmt::join(match->feeds, ", ")) : ""));
 }
 
+bool is_like_a_planned_host(const FactMap& facts, const std::string& name) {
+  std::set<std::string_view> hosts;
+  for (const auto& [key, value] : facts.under(fact::kHost)) hosts.insert(fact::word(key, 2));
+  return nearest_word(name, hosts).has_value();
+}
+
 void require_planned_hosts(const FactMap& facts, const ControlRecord& control) {
-  if (control.kind == RecordKind::kBan) require_planned_host(facts, control.subject, Role::kRelay);
+  // A relay that the plan has never had is just what one may need to ban, and at once.
+  if (control.kind == RecordKind::kBan && is_like_a_planned_host(facts, control.subject))
+    require_planned_host(facts, control.subject, Role::kRelay);
   if (control.kind != RecordKind::kPin) return;
   require_planned_host(facts, control.subject, Role::kEdge);
   if (control.in_force) require_planned_host(facts, control.argument, Role::kRelay);
