@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/check/input_lag.h"
 #include "lab/check/outages.h"
 #include "lab/check/reach.h"
 #include "lab/check/splits.h"
@@ -104,8 +105,9 @@ class DeliveryAudit {
     const TrueTime deadline = record_.deadline(slot);
     // An edge that is stopped inside a frame's window may still have been going to play it.
     const bool cut_short = !played && was_stopped(edge, deadline, deadline + kWindow);
-    const bool is_due = !record_.slots[slot].forgone && !cut_short && !is_excused(edge, deadline) &&
-                        !awaited_keyframe(record_, node, slot);
+    const bool is_sent_too_late = !played && record_.slots[slot].any().slack > slack_of(record_);
+    const bool is_due = !record_.slots[slot].forgone && !is_sent_too_late && !cut_short &&
+                        !is_excused(edge, deadline) && !awaited_keyframe(record_, node, slot);
     const bool is_cut = is_due && node.cut_slots.contains(slot);
     const bool is_in_split = is_due && !is_cut && !played && is_stalled_in_split(edge, deadline);
     return {

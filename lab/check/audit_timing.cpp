@@ -135,9 +135,8 @@ void audit_skew(const Record& record, Measured measured, Report& report, Breache
     report.skew_max_ms = std::max(report.skew_max_ms, to_ms(skew));
     if (skew <= kSkewGate) continue;
     const auto& nodes = record.world->nodes();
-    const char* kind = is_from_hold_up(record, slot, skew - kSkewGate) ? "skew_in_hold_up" : "skew";
     breaches.add(
-        {is_from_parted_sources(record, slot) ? "skew_in_split" : kind, "all edges", 1,
+        {is_from_parted_sources(record, slot) ? "skew_in_split" : "skew", "all edges", 1,
          record.deadline(slot),
          fmt::format("frame {} left {} {:.1f} ms after {}", slot, nodes[last[slot].second].name,
                      to_ms(skew), nodes[first[slot].second].name)});

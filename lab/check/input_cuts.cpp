@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/check/input_lag.h"
+
 namespace lockstep::lab {
 namespace {
 
@@ -29,15 +31,32 @@ bool has_second_muxer(const Record& record, size_t leg, TrueTime sent) {
   return has_it;
 }
 
-/// By the encoder's time: until when every leg of `source` loses what is sent, from `sent` on.
-TrueTime all_cut_until(const Record& record, NodeIndex source, TrueTime sent) {
+/// The cuts of legs, and as such the part of each hold that the latency has no room for.
+std::vector<Fault> losses_of_legs(const Record& record) {
   const InputSpec& input = record.world->scenario().source.input;
+  std::vector<Fault> losses = record.faults;
+  for (Fault& fault : losses) {
+    if (fault.kind != FaultKind::kHoldLeg) continue;
+    const Duration room = slack_of(record) - input.longest_delay() -
+                          std::min(input.lag_of(input.legs[fault.leg]), slack_of(record));
+    const double excess = to_seconds(fault.end - fault.begin - room);
+    if (excess <= 0) continue;
+    fault.kind = FaultKind::kCutLeg;
+    fault.end =
+        fault.begin + from_seconds(fault.speed ? excess / (1 - (1 / *fault.speed)) : excess);
+  }
+  return losses;
+}
+
+/// By the encoder's time: until when every leg of `source` loses what is sent, from `sent` on.
+TrueTime all_cut_until(const InputSpec& input, const std::vector<Fault>& losses, NodeIndex source,
+                       TrueTime sent) {
   TrueTime until = kEndOfTime;
   for (size_t leg = 0; leg < input.legs.size(); ++leg) {
     if (input.legs[leg].source != source || input.legs[leg].slate) continue;
     const Duration lag = input.lag_of(input.legs[leg]);
     TrueTime own = sent;
-    for (const Fault& fault : record.faults) {
+    for (const Fault& fault : losses) {
       if (cuts(input, fault, leg) && fault.covers(sent + lag)) own = std::max(own, fault.end - lag);
     }
     until = std::min(until, own);
@@ -172,12 +191,13 @@ bool is_loss_numbered(const Record& record, NodeIndex source, TrueTime before, T
 
 std::vector<Fault> outages_of_legs(const Record& record) {
   const InputSpec& input = record.world->scenario().source.input;
+  const std::vector<Fault> losses = losses_of_legs(record);
   std::vector<Fault> outages;
-  for (const Fault& fault : record.faults) {
+  for (const Fault& fault : losses) {
     for (size_t leg = 0; leg < input.legs.size(); ++leg) {
       if (input.legs[leg].slate || !cuts(input, fault, leg)) continue;
       const TrueTime begin = fault.begin - input.lag_of(input.legs[leg]);
-      const TrueTime end = all_cut_until(record, fault.target, begin);
+      const TrueTime end = all_cut_until(input, losses, fault.target, begin);
       if (end == begin) continue;
       const std::vector<Duration> lags = input.lags_at(fault.target);
       outages.push_back(cut_input(*record.world, fault.target, begin + std::ranges::min(lags),

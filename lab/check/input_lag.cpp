@@ -19,67 +19,7 @@ constexpr Duration kTimeToTakeOver = 680ms;
 /// The manual promises that edges make up for a lag by playing 4% faster.
 constexpr double kFastestCatchingUp = 0.045;
 
-struct HoldUp {
-  const Fault* fault;
-  /// When the encoder sent the frame, and for how long the leg was held up with it.
-  TrueTime sent;
-  Duration wait;
-};
-
-std::vector<HoldUp> hold_ups(const Record& record, size_t slot) {
-  const InputSpec& input = record.world->scenario().source.input;
-  std::vector<HoldUp> found;
-  for (const Slot::Sent& copy : record.slots[slot].by_encoder) {
-    const TrueTime sent = copy.time - input.longest_delay();
-    for (const Fault& fault : record.faults) {
-      if (copy.size == 0 || fault.kind != FaultKind::kHoldLeg) continue;
-      const TrueTime due = sent + input.lag_of(input.legs[fault.leg]);
-      if (fault.covers(due)) found.push_back({&fault, sent, fault.end - due});
-    }
-  }
-  return found;
-}
-
-/// How far beyond the latency the feed played before the frames that were held up with this one.
-Duration lag_before_hold_up(const Record& record, size_t slot) {
-  while (slot-- > 0) {
-    if (!hold_ups(record, slot).empty()) continue;
-    if (const std::optional<Duration> delay = record.middle_delay(slot))
-      return *delay - record.latency();
-  }
-  return 0ms;
-}
-
-/// A source takes a hold-up for the encoder's own stutter, so it adds to the delay with which that
-/// leg was playing.
-Duration most_lag(const Record& record, size_t slot) {
-  const InputSpec& input = record.world->scenario().source.input;
-  Duration most = input.most_lag();
-  for (const HoldUp& hold : hold_ups(record, slot)) {
-    const Duration played = std::max(input.lag_of(input.legs[hold.fault->leg]),
-                                     std::min(lag_before_hold_up(record, slot), input.most_lag()));
-    most = std::max(most, played + hold.wait);
-  }
-  return most;
-}
-
-/// Whether another leg of the same source brought the frame sooner by `ahead` or more.
-bool came_by_other_leg(const Record& record, const HoldUp& hold, Duration ahead) {
-  const InputSpec& input = record.world->scenario().source.input;
-  for (size_t index = 0; index < input.legs.size(); ++index) {
-    const LegSpec& leg = input.legs[index];
-    const TrueTime due = hold.sent + input.lag_of(leg);
-    if (leg.slate || leg.source != input.legs[hold.fault->leg].source ||
-        due > hold.fault->end - ahead)
-      continue;
-    const auto stops_it = [&](const Fault& fault) {
-      return (fault.kind == FaultKind::kCutLeg || fault.kind == FaultKind::kHoldLeg) &&
-             fault.leg == index && fault.covers(due);
-    };
-    if (std::ranges::none_of(record.faults, stops_it)) return true;
-  }
-  return false;
-}
+Duration most_lag(const Record& record) { return record.world->scenario().source.input.most_lag(); }
 
 /// Whether the encoder has begun a new run in that span.
 bool restarts(const Record& record, TrueTime from, TrueTime to) {
@@ -119,16 +59,17 @@ bool have_both_led(const Record& record, TrueTime from, TrueTime until) {
 
 }  // namespace
 
-bool inputs_lag(const Record& record) {
-  return record.world->scenario().source.input.most_lag() > 0ms ||
-         std::ranges::count(record.faults, FaultKind::kHoldLeg, &Fault::kind) > 0;
+Duration slack_of(const Record& record) {
+  return std::max<Duration>(record.latency() - kWayToEdges, kLevelWithin);
 }
+
+bool inputs_lag(const Record& record) { return most_lag(record) > 0ms; }
 
 Record with_level_inputs(Record record) {
   std::vector<Duration> lags(record.slots.size());
   for (size_t slot = 0; slot < lags.size(); ++slot) {
     const std::optional<Duration> delay = record.middle_delay(slot);
-    lags[slot] = delay      ? std::clamp(*delay - record.latency(), {}, most_lag(record, slot))
+    lags[slot] = delay      ? std::clamp(*delay - record.latency(), {}, most_lag(record))
                  : slot > 0 ? lags[slot - 1]
                             : 0ms;
   }
@@ -160,24 +101,15 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
     least = std::max<Duration>(least, 0ms);
     if (!edge.has(slot)) continue;
     const Duration lag = std::clamp(edge.outputs[slot].delay() - record.latency(),
-                                    least - sent.slack, most_lag(record, slot));
+                                    least - sent.slack, most_lag(record));
     leads[slot] = -lag;
-    // What a leg has held comes at once, and may be played so.
-    if (hold_ups(record, slot).empty()) least = std::max(least, lag);
+    least = std::max(least, lag);
   }
   return leads;
 }
 
-bool is_from_hold_up(const Record& record, size_t slot, Duration skew) {
-  return record.world->scenario().source.standby &&
-         std::ranges::any_of(hold_ups(record, slot), [&](const HoldUp& hold) {
-           return hold.wait >= skew && !came_by_other_leg(record, hold, skew);
-         });
-}
-
 bool is_from_parted_sources(const Record& record, size_t slot) {
-  if (most_lag(record, slot) + record.world->scenario().source.input.longest_delay() <=
-      std::max<Duration>(record.latency() - kWayToEdges, kLevelWithin))
+  if (most_lag(record) + record.world->scenario().source.input.longest_delay() <= slack_of(record))
     return false;
   std::set<std::uint64_t> epochs;
   for (const NodeRecord& node : record.nodes) {
@@ -191,8 +123,8 @@ bool is_from_parted_sources(const Record& record, size_t slot) {
            sent < fault.end;
   });
   if (epochs.size() > 1 && was_cut) return true;
-  return epochs.size() > 1 && have_both_led(record, sent - record.latency(),
-                                            sent + most_lag(record, slot) + record.latency());
+  return epochs.size() > 1 &&
+         have_both_led(record, sent - record.latency(), sent + most_lag(record) + record.latency());
 }
 
 }  // namespace lockstep::lab

@@ -7,7 +7,10 @@
 
 namespace lockstep::lab {
 
-/// Whether any source or leg has the encoder's frames later than another, or is held up.
+/// For how long a frame may be held up on its way to a source, and still be owed.
+Duration slack_of(const Record& record);
+
+/// Whether any source or leg has the encoder's frames later than another.
 bool inputs_lag(const Record& record);
 
 /// `record` as if each frame had been sent when it reached the source that the middle edge went by.
@@ -20,7 +23,5 @@ std::vector<Duration> capture_leads_with_lag(const Record& record, const NodeRec
 /// Whether the inputs are further apart than the latency has slack for, and edges had the frame in
 /// different epochs from a time when both sources led.
 bool is_from_parted_sources(const Record& record, size_t slot);
-/// Whether one of two sources got that frame so much late, by a leg that was held up.
-bool is_from_hold_up(const Record& record, size_t slot, Duration skew);
 
 }  // namespace lockstep::lab

@@ -83,7 +83,8 @@ void InputLegs::send(Leg& leg, const MuxedFrame& frame) {
     if (std::ranges::any_of(leg.faults, [&](const Fault& one) { return loses(one, begins, next); }))
       continue;
     for (const Fault& fault : leg.faults) {
-      if (fault.kind == FaultKind::kHoldLeg && fault.covers(next)) datagram.arrives = fault.end;
+      if (fault.kind == FaultKind::kHoldLeg)
+        datagram.arrives = std::max(datagram.arrives, fault.held_until(next));
     }
     datagram.arrives = leg.last_arrival = std::max(leg.last_arrival, datagram.arrives + delay);
     leg.on_the_way.push_back(std::move(datagram));

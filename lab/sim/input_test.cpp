@@ -158,6 +158,30 @@ TEST(Input, RandomWorldsWithEveryTroubleAtTheInputPlayOnlyTheEncodersPicturesInO
   }
 }
 
+TEST(Input, AStalledMachineOrASenderThatCatchesUpMovesNoFrame) {
+  for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
+    const std::string world = with_options(random_world("splits", seed), {"--hold-ups"});
+    const Report report = simulate(World(parse_scenario(world, "hold-ups", {"feed.mbps=1"})));
+    for (const Breach& breach : report.breaches) {
+      EXPECT_THAT(breach.kind, testing::Not(testing::AnyOf("early", "late", "skew", "unlogged")))
+          << to_text(report);
+    }
+  }
+}
+
+TEST(Input, AHoldUpThatTheLatencyHasRoomForCostsNoFrame) {
+  for (const char* how : {"for_s=0.1", "for_s=0.7", "for_s=0.7, speed=1.5"}) {
+    const Report report = simulate(World(load_scenario(
+        LOCKSTEP_SOURCE_DIR "/scenarios/one-path.toml",
+        {"seconds=10", "feed.mbps=1", "source.leg=[{at='source', rtp=true}]",
+         fmt::format(
+             "fault=[{{at_s=1, do='hold_leg', node='source', leg=0, times=3, every_s=3, {}}}]",
+             how)})));
+    EXPECT_TRUE(report.promises_kept()) << to_text(report);
+    EXPECT_EQ(report.not_played, 0) << how;
+  }
+}
+
 TEST(Input, SourcesWhoseInputsAreOverASecondApartNumberSegmentsAlike) {
   for (const Breach& breach : simulate_split_with_input_troubles(55).breaches)
     EXPECT_THAT(breach.kind, testing::Not(testing::StartsWith("segment"))) << breach.detail;

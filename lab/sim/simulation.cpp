@@ -97,15 +97,14 @@ class Simulation {
 
   void at(TrueTime when, std::function<void()> action) { agenda_.emplace(when, std::move(action)); }
 
-  /// It may be captured as it reaches either source, less what smoothing takes back of its
-  /// lateness.
+  /// It may be captured as it reaches either source, less the encoder's lateness.
   void note_sent(Sighting frame, std::uint32_t encoder, size_t feed) {
     const Duration delay = world_.scenario().source.input.longest_delay();
     // Without a DTS a source smooths along the PCR, which this encoder's bursts do not keep to.
     const FeedSpec& spec = world_.feed_spec(feed);
     const bool lacks_stamps = spec.sound_alone || spec.scrambled || spec.stamps_every > 1;
-    const Duration smoothed = std::min(lacks_stamps ? kForever : feeds_[feed].lateness.at(encoder),
-                                       ts::CaptureClock::kMostSmoothing);
+    const Duration smoothed =
+        feeds_[feed].lateness.at(encoder) + (lacks_stamps ? ts::CaptureClock::kMostSmoothing : 0s);
     frame.first_byte += delay;
     checker_.frame_sent(frame, delay + smoothed, encoder, feed);
   }

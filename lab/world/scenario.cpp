@@ -356,6 +356,8 @@ void read_fault_details(Section& section, FaultSpec& fault) {
     case FaultKind::kCutLeg:
     case FaultKind::kHoldLeg:
       fault.leg = section.whole("leg", {0, (2 * kMostLegs) - 1});
+      if (fault.kind == FaultKind::kHoldLeg)
+        fault.speed = section.optional_number("speed", {1.1, 1000});
       break;
     case FaultKind::kLoseAddress:
       fault.face = read_choice<Face>(section, "which", kFaceNames);

@@ -298,7 +298,7 @@ enum class FaultKind : std::uint8_t {
   kCutInput,
   /// One leg loses what it should have brought.
   kCutLeg,
-  /// One leg brings nothing, and then all that it has held at once.
+  /// One leg brings nothing, and then all that it has held.
   kHoldLeg,
   /// One leg is cut, and goes on at a frame's start from a new sender.
   kReconnectLeg,
@@ -359,10 +359,18 @@ struct FaultSpec {
   size_t leg = 0;
   /// A leg that reconnects goes on with the muxer that it did not have.
   bool changes_muxer = false;
+  /// A leg that was held catches up at so many times its pace. Otherwise all comes at once.
+  std::optional<double> speed;
   /// The extra feed that a plan adds.
   std::string adds;
   /// The only feed whose encoder stops, if not all do.
   std::string feed;
+
+  /// For a hold: when the leg brings what is `due` then.
+  [[nodiscard]] TrueTime held_until(TrueTime due) const {
+    if (due < begin) return due;
+    return std::max(due, end + (speed ? from_seconds(to_seconds(due - begin) / *speed) : 0s));
+  }
 };
 
 struct Scenario {

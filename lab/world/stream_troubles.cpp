@@ -134,6 +134,27 @@ class StreamTroubleWriter : ScenarioText {
     return {list(legs)};
   }
 
+  Overrides legs_to_hold() { return {list(legs_or_plain_ones())}; }
+
+  /// All of a source's legs are held together, by its machine or by the sender's line.
+  std::string hold_ups() {
+    for_times(6, [&](double at) {
+      const size_t source = below(sources());
+      const bool is_machine = chance(0.5);
+      const double length = is_machine ? span(0.06, 1.5) : span(0.1, 5);
+      const double speed = span(2, 20);
+      if (is_machine) fault(at, "pause", kSources.at(source), length);
+      if (!is_machine && chance(0.3)) fault(at, "kill", kSources.at(source), length * 0.9);
+      for (size_t leg = 0; leg < input_.legs.size(); ++leg) {
+        if (input_.legs[leg].source != source || input_.legs[leg].slate) continue;
+        leg_fault(at, "hold_leg", leg, length);
+        if (!is_machine) line("speed = {:.2f}", speed);
+      }
+      return (2 * length) + 0.5;
+    });
+    return text();
+  }
+
   std::string outages() {
     for_times(15, [&](double at) {
       const double length = span(0.2, 6);
@@ -217,6 +238,14 @@ Overrides draw_second_muxer(const Scenario& world) {
 
 Overrides draw_slate_legs(const Scenario& world) {
   return StreamTroubleWriter(world, "slate legs").slate_legs();
+}
+
+Overrides draw_legs_to_hold(const Scenario& world) {
+  return StreamTroubleWriter(world, "legs to hold").legs_to_hold();
+}
+
+std::string draw_hold_ups(const Scenario& world) {
+  return StreamTroubleWriter(world, "hold-ups").hold_ups();
 }
 
 std::string draw_rewinds(const Scenario& world) {

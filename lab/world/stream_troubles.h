@@ -17,8 +17,10 @@ std::vector<std::string> draw_legs(const Scenario& world);
 std::vector<std::string> draw_loop(const Scenario& world);
 std::vector<std::string> draw_second_muxer(const Scenario& world);
 std::vector<std::string> draw_slate_legs(const Scenario& world);
+std::vector<std::string> draw_legs_to_hold(const Scenario& world);
 
 // Each returns tables to append.
+std::string draw_hold_ups(const Scenario& world);
 std::string draw_rewinds(const Scenario& world);
 std::string draw_encoder_restarts(const Scenario& world);
 std::string draw_leg_faults(const Scenario& world);

@@ -46,6 +46,9 @@ std::span<const WorldOption> world_options() {
       {"--input-outages", "Cuts one source's input, or both, for up to 6 s", 0.25, nullptr,
        draw_input_outages},
       {"--slate-legs", "Gives each source a slate as its last leg", 0.15, draw_slate_legs, nullptr},
+      {"--hold-ups",
+       "Stalls a source's machine with its input, or lets a sender catch up after a cut", 0,
+       draw_legs_to_hold, draw_hold_ups},
   });
   return kOptions;
 }

@@ -304,6 +304,7 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
                                      .skipped_frames = is_same_leg || has_opening ? skipped : 0,
                                      .slack = slack_,
                                      .is_slate = leg.is_slate,
+                                     .is_pipe = leg.has_one_writer,
                                      .is_cut = !is_first && !is_own_sender}};
   if (picture != nullptr && !has_opening)
     handover_->sender->codec = leg.pictures_.codec().value_or(ts::VideoCodec::kOther);

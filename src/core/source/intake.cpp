@@ -25,6 +25,7 @@ void Intake::begin_frame(LocalTime now, LocalTime capture, bool follows_loss) {
   open_ = {.capture = capture,
            .follows_loss = follows_loss || skipped_ > 0,
            .follows_pause = capture > last_capture_ + kPause,
+           .moves_line = std::exchange(moves_line_, false),
            .is_slate = is_on_slate_,
            .bytes = std::exchange(buffer_, {})};
 }

@@ -26,6 +26,8 @@ class Intake final : public FrameSink {
     /// The time stamps skip pictures, or cannot tell and the input was silent. The encoder may have
     /// paused, but a loss may also have left no other sign.
     bool follows_pause = false;
+    /// The input's line of time has moved later here, which another source's need not have.
+    bool moves_line = false;
     std::uint16_t skipped = 0;
     /// The encoder made those while this host stood still.
     bool skip_is_loss = false;
@@ -45,7 +47,8 @@ class Intake final : public FrameSink {
 
     /// Whether another source's input may differ from ours, in it or just before it.
     [[nodiscard]] bool may_differ() const {
-      return follows_loss || follows_pause || traits.is_flawed() || traits.discontinuity;
+      return follows_loss || follows_pause || moves_line || traits.is_flawed() ||
+             traits.discontinuity;
     }
   };
   /// Counts frames since the process started.
@@ -55,6 +58,7 @@ class Intake final : public FrameSink {
   void note_skipped(size_t frames) override {
     skipped_ = std::max(skipped_.value_or(0), static_cast<std::int64_t>(frames));
   }
+  void note_later_line() override { moves_line_ = true; }
   void note_slate(bool is_slate) override { is_on_slate_ = is_slate; }
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;
@@ -132,6 +136,7 @@ class Intake final : public FrameSink {
   Duration without_keyframe_{};
   bool has_had_keyframe_ = false;
   bool is_on_slate_ = false;
+  bool moves_line_ = false;
   bool awaits_cut_ = false;
   bool last_was_damaged_ = false;
   /// The open picture shows no clock, and there is time for others before it.

@@ -230,8 +230,8 @@ Gate::Verdict Publisher::ask_gate(LocalTime now) {
     gate_.stand_in_until(kLongAgo);
   // The frames of an encoder at a constant rate never keep to their stamps, but do so alike at both
   // sources. Only a break or an unusual pause can be this input's alone.
-  const bool is_upset = has_departed_ || piece.follows_loss || has_new_sender(now, piece) ||
-                        held_up_at_ + kSameMoment >= piece.capture;
+  const bool is_upset = has_departed_ || piece.follows_loss || piece.moves_line ||
+                        has_new_sender(now, piece) || held_up_at_ + kSameMoment >= piece.capture;
   const bool begins_slate = piece.is_slate && !is_slate(newest_);
   // The RTP count may move by a margin there. On the smaller side of a split, edges would stay
   // above the holder's count.

@@ -20,6 +20,9 @@ class SlateSwitch final : public FrameSink {
   // The input's frames.
   void begin_frame(LocalTime now, LocalTime capture, bool follows_loss) override;
   void note_skipped(size_t frames) override;
+  void note_later_line() override {
+    if (!is_up_) intake_.note_later_line();
+  }
   void note_slate(bool is_slate) override;
   void add_bytes(LocalTime now, ByteView bytes, bool keyframe) override;
   void end_frame(LocalTime now, const FrameTraits& traits) override;

@@ -4,6 +4,7 @@
 
 #include "core/base/invariant.h"
 #include "core/source/predecessor.h"
+#include "core/ts/capture_clock.h"
 #include "core/ts/picture_stamp.h"
 
 namespace lockstep {
@@ -303,6 +304,7 @@ bool Source::advance(LocalTime now, bool may_lead) {
                   "a leader in another's epoch is about to open its own");
   advance_slate(now);
   advance_loans(now);
+  framer_.set_slack(input_slack());
   // The framer would take a wait for a loan for the input's silence.
   if (!splicer_.has_own()) framer_.advance(now);
   placement_.take_input();
@@ -421,7 +423,12 @@ bool Source::is_ahead_of_leader(LocalTime now) const {
   const Ledger& own = placement_.input();
   const std::optional<Intake::Serial> first = placement_.first_unaired();
   const auto next = first ? own.from(*first + 1) : own.entries().end();
-  return next == own.entries().end() || now < next->time - lag(now) + kSilence;
+  if (next == own.entries().end()) return true;
+  // After a pause of the encoder, the leader waits for its pace to show.
+  const bool follows_pause = next - own.entries().begin() > 1 &&
+                             next[-1].time > next[-2].time + ts::CaptureClock::kMostSmoothing;
+  return now < next->time - lag(now) + kSilence +
+                   (follows_pause ? ts::CaptureClock::kLongestWaitForPace : 0ms);
 }
 
 void Source::drop_old_input(LocalTime now) {

@@ -199,7 +199,7 @@ void Cutter::read_pcr(LocalTime arrived, const Packet& packet, Verdict& verdict)
   }
 }
 
-CaptureClock::Stamps Cutter::stamps(size_t packets_after) const {
+CaptureClock::Stamps Cutter::stamps(LocalTime arrived, size_t packets_after) const {
   CaptureClock::Stamps stamps{
       .dts = dts_,
       .pcr = pcr_clock_.at(position_),
@@ -213,6 +213,9 @@ CaptureClock::Stamps Cutter::stamps(size_t packets_after) const {
         pcr_clock_.last().value() +
         (pcr_clock_.step() * (pictures_since_pcr_.value() - 1) / pictures_per_pcr_.value());
   }
+  // Packets cannot count the time across a loss, which a pause may hide.
+  if (loss_since_pcr_ && arrived > pcr_arrived_) stamps.pcr.reset();
+  if (arrived - kLongestPcrStep > pcr_arrived_) stamps.pcr.reset();
   const std::optional<Ticks> end =
       pcr_clock_.at(position_ + std::min(packets_after, kMostPacketsAfter));
   if (stamps.constant_rate && stamps.pcr && end) stamps.rest_of_datagram = *end - *stamps.pcr;

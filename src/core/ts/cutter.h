@@ -48,7 +48,7 @@ class Cutter {
   /// The stamps of the next picture are a new run's, unless they follow as usual.
   void announce_jump() { jump_announced_ = true; }
   /// Of the last packet, which arrived together with `packets_after` more.
-  [[nodiscard]] CaptureClock::Stamps stamps(size_t packets_after) const;
+  [[nodiscard]] CaptureClock::Stamps stamps(LocalTime arrived, size_t packets_after) const;
   /// Of the video that frames are cut by.
   PictureCheck& pictures() { return pictures_; }
 

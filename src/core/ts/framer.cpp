@@ -17,6 +17,7 @@
 #include "core/ts/sound_check.h"
 #include "core/ts/sound_count.h"
 #include "core/ts/stamp_leap.h"
+#include "core/ts/undated_frames.h"
 
 namespace lockstep {
 namespace {
@@ -37,9 +38,6 @@ constexpr Duration kPauseMemory = 10min;
 /// In pictures. Two may be the fields of one.
 constexpr int kLeastLump = 3;
 constexpr Duration kLumpMemory = 1s;
-/// What may have waited unseen counts as new, since a late writer and a backlog look alike. After a
-/// longer freeze it goes by its stamps, or it could play seconds late.
-constexpr Duration kLongestDoubt = 1s;
 /// After a freeze of this process, the rest of the open frame may be waiting to be read.
 constexpr Duration kOverslept = 20ms;
 constexpr Duration kGrace = 50ms;
@@ -53,6 +51,8 @@ constexpr std::string_view kLost = "packets were lost or corrupted on the way fr
 constexpr std::string_view kJoinedLate = "the source joined the stream in mid-frame";
 constexpr std::string_view kBrokeOff = "the input stopped in mid-frame";
 constexpr std::string_view kLateRest = "the end of a frame came too late to leave with its picture";
+constexpr std::string_view kInBacklog =
+    "the input runs ahead of its time stamps, as a backlog does, so its frames' times are unknown";
 constexpr std::string_view kTooLarge = "a frame is above the limit of 8 MiB";
 constexpr std::string_view kTooFast = "the input is above the limit of 200 Mbps";
 static_assert(kMaxFrameBytes == size_t{8} << 20U && kMaxFeedBps == 200e6, "see the messages");
@@ -76,8 +76,7 @@ struct Picture {
 
 struct OpenFrame {
   LocalTime arrived{};
-  LocalTime capture{};
-  /// From its capture, if it was the encoder's next frame that ended it.
+  /// From its capture, if it was the encoder's next frame that ended it. A hold-up does not count.
   Duration whole_after{};
   /// The longest between two of its packets, and when that ended.
   Duration silence{};
@@ -121,7 +120,7 @@ struct OpenFrame {
 
 class Framer::State {
  public:
-  State(FrameSink& sink, EventSink& events) : sink_(sink), monitor_(events) {}
+  State(FrameSink& sink, EventSink& events) : sink_(clock_, sink), monitor_(events) {}
 
   void handle_bytes(LocalTime now, LocalTime arrived, ByteView bytes, Duration doubt) {
     if (bytes.empty()) return;
@@ -176,7 +175,9 @@ class Framer::State {
     slack_ = sender.slack;
     sink_.note_slate(sender.is_slate);
     first_arrival_ = kNever;
-    broke_off_at_ = sender.under_way && !sender.is_cut ? last_arrival_ : kNever;
+    may_have_backlog_ = !sender.is_slate && !sender.is_pipe;
+    may_run_on_ = may_have_backlog_ && sender.under_way && !sender.is_cut;
+    if (!started_) clock_.restart(may_have_backlog_);
     seam_ = started_;
     doubt_multiplex();
     sound_.note_hole(kUnknownLoss);
@@ -193,7 +194,8 @@ class Framer::State {
     const LocalTime in_time = arrivals_.newest().arrived + longest_for_tail();
     idle_at_ = std::max({idle_at_, by + kGrace, std::min(by + kIdle, in_time)});
   }
-  void forget_arrivals() { clock_.restart(); }
+  void forget_arrivals() { clock_.forget_arrivals(); }
+  void set_slack(Duration slack) { clock_.set_slack(slack); }
   [[nodiscard]] const ts::PacketCounters& counters() const { return counters_; }
 
   void advance(LocalTime now) {
@@ -204,12 +206,15 @@ class Framer::State {
       graced_ = true;
     }
     if (frame_ && now >= idle_at_) end_frame(Ending::kSilence);
+    clock_.advance(now);
+    sink_.advance(now);
+    monitor_.note_skipped(sink_.take_unknown(), kInBacklog);
     monitor_.advance(now);
   }
 
   [[nodiscard]] LocalTime next_wake() const {
-    return std::min(
-        {frame_ ? idle_at_ : kNever, wait_ ? wait_->ends_at() : kNever, monitor_.next_wake()});
+    return std::min({frame_ ? idle_at_ : kNever, wait_ ? wait_->ends_at() : kNever,
+                     clock_.next_wake(), monitor_.next_wake()});
   }
 
   [[nodiscard]] InputStatus status(LocalTime now) const { return monitor_.status(now); }
@@ -494,12 +499,10 @@ class Framer::State {
   // The picture before it is whole and plays. This frame gives edges a gap to log.
   void begin_lost_frame(LocalTime arrived) {
     if (!frame_ || frame_->has_video) {
-      const LocalTime capture = clock_.capture(std::min(last_capture_ + span_, arrived), {});
-      ENSURE_IN_TESTS(capture > last_capture_, "capture times rise");
-      last_capture_ = capture;
+      clock_.add_lost(now_, std::min(clock_.newest() + span_, arrived));
       end_frame(Ending::kNextPicture);
-      frame_ = OpenFrame{.arrived = arrived, .capture = capture, .bytes = kNullPacket.size()};
-      sink_.begin_frame(now_, capture, true);
+      frame_ = OpenFrame{.arrived = arrived, .bytes = kNullPacket.size()};
+      sink_.begin_frame(now_, true);
       sink_.add_bytes(now_, kNullPacket, false);
     }
     frame_->damage = kLost;
@@ -530,24 +533,6 @@ class Framer::State {
     end_frame(Ending::kTime);
     if (!lost_video_) sound_.note_uncut_frame();
     begin_lost_frame(piece.arrived);
-  }
-
-  /// When a frame would have come, by its stamps, if it has waited for long where nothing timed it.
-  [[nodiscard]] std::optional<LocalTime> time_in_backlog(const ts::Packet& packet,
-                                                         const ts::Arrivals::Piece& piece,
-                                                         const ts::CaptureClock::Stamps& stamps,
-                                                         bool afresh) const {
-    const std::optional<LocalTime> earlier = clock_.came_earlier(piece.arrived, stamps);
-    if (!earlier) return std::nullopt;
-    if (piece.doubt > kLongestDoubt && !afresh) return std::max(*earlier, piece.earliest());
-    // A sender that calls again opens with what it has held meanwhile. One that has restarted opens
-    // with its tables, and has other stamps.
-    const bool is_held =
-        first_arrival_ - kLongestDoubt > broke_off_at_ && piece.arrived < first_arrival_ + kIdle;
-    const bool is_media =
-        packet.pid() != ts::kNullPid && (!packet.starts_unit() || ts::pes_start(packet));
-    const bool runs_on = stamps.dts ? *earlier > broke_off_at_ : is_media;
-    return is_held && runs_on ? earlier : std::nullopt;
   }
 
   /// Returns whether the picture at a seam goes on with the last stream, after others that did not
@@ -758,35 +743,39 @@ class Framer::State {
     return lacks_tail() && stamp_period() < kIdle && next_arrived > last_arrival_ + kIdle;
   }
 
-  /// `earlier`: its time, if it has waited in a backlog.
-  LocalTime capture_of(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
-                       std::optional<LocalTime> earlier, bool afresh) {
-    if (stamps.dts && !earlier) broke_off_at_ = kNever;
-    const bool steps_back = steps_back_alone(packet, stamps) && !earlier;
-    if ((afresh && !earlier) || steps_back) clock_.restart();
+  void tell_clock(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
+                  bool afresh) {
+    const bool steps_back = steps_back_alone(packet, stamps);
+    if (afresh && may_run_on_ && !steps_back) {
+      clock_.cross_seam(arrived, stamps);
+    } else if (afresh || steps_back) {
+      clock_.restart(may_have_backlog_);
+    }
+    if (afresh) may_run_on_ = may_have_backlog_;
     // A clock that has stepped back or stood still says nothing until it runs again.
     if (is_second_field_in_multiplex(packet, stamps) || steps_back) stamps = {};
-    return clock_.capture(earlier.value_or(arrived), stamps);
+    clock_.add(now_, arrived, stamps);
   }
 
   void begin_frame(const ts::Packet& packet, const ts::Cutter::Verdict& verdict,
                    const ts::Arrivals::Piece& piece, size_t packets_after) {
     // Tables that lead the first picture after a seam are no part of the new timeline yet.
     const bool afresh = seam_ && verdict.starts_frame;
-    const auto stamps =
-        verdict.starts_frame ? cutter_.stamps(packets_after) : ts::CaptureClock::Stamps{};
-    const std::optional<LocalTime> earlier = time_in_backlog(packet, piece, stamps, afresh);
-    const LocalTime capture = capture_of(packet, stamps, piece.arrived, earlier, afresh);
-    ENSURE_IN_TESTS(capture > last_capture_, "capture times rise");
-    last_capture_ = capture;
-    if (frame_ && !has_waited_for_tail(piece.arrived))
-      note_span(capture - frame_->capture, afresh, piece.arrived, verdict.follows_all);
+    const auto stamps = verdict.starts_frame ? cutter_.stamps(piece.arrived, packets_after)
+                                             : ts::CaptureClock::Stamps{};
+    const LocalTime last_capture = clock_.newest();
+    tell_clock(packet, stamps, piece.arrived, afresh);
+    if (frame_ && !has_waited_for_tail(piece.arrived)) {
+      note_span(std::max<Duration>(clock_.newest() - clock_.before_newest(), 1us), afresh,
+                piece.arrived, verdict.follows_all);
+    }
     // A silence in a backlog passed while no timer could end the frame.
     const bool was_silent = piece.earliest() - last_arrival_ > kLongIdle;
     const bool fell_silent = was_silent && !verdict.starts_frame;
     const bool is_picture = verdict.starts_frame && verdict.video;
-    if (frame_ && !afresh && !was_silent && !earlier) {
-      frame_->whole_after = piece.arrived - frame_->capture;
+    if (frame_ && !afresh && !was_silent) {
+      frame_->whole_after =
+          piece.arrived - std::max(last_capture, frame_->arrived - clock_.usual_lateness());
     }
     const Ending early = fell_silent ? Ending::kSilence : Ending::kTime;
     const std::optional<ts::KeyframeFinder> before = frame_ ? frame_->finder : std::nullopt;
@@ -799,7 +788,6 @@ class Framer::State {
     const auto closed = close_frame(is_picture ? Ending::kNextPicture : early);
 
     frame_ = OpenFrame{.arrived = piece.arrived,
-                       .capture = capture,
                        .discontinuity = afresh,
                        .opens_after_loss = after_loss,
                        .is_rest = ended_with_video_ && !verdict.starts_frame && !seam_,
@@ -816,7 +804,7 @@ class Framer::State {
     bool follows_loss = (is_loss_counted(is_picture, stamps, after_loss) && lost_video_) ||
                         verdict.after_lost_start;
     if (afresh) follows_loss = cross_seam(packet, piece.arrived, stamps);
-    sink_.begin_frame(now_, capture, follows_loss);
+    sink_.begin_frame(now_, follows_loss);
     resumes_ = false;
     has_same_stream_ &= !is_picture;
     if (!is_picture && !(verdict.starts_frame && cutter_.lacks_video())) return;
@@ -909,7 +897,8 @@ class Framer::State {
     }
   }
 
-  FrameSink& sink_;
+  ts::CaptureClock clock_;
+  ts::UndatedFrames sink_;
   ts::InputMonitor monitor_;
   ts::Aligner aligner_{[this](ByteView packets) { take_packets(packets); },
                        [this](ByteView junk) { monitor_.note_junk(now_, junk); }};
@@ -917,17 +906,16 @@ class Framer::State {
   ts::Cutter cutter_{true};
   /// The last cut was by the PCR, and not at a picture.
   bool is_cut_by_time_ = false;
-  LocalTime last_capture_ = kLongAgo;
   std::optional<ts::Cutter> before_slate_;
-  ts::CaptureClock clock_;
   /// Until the sender's first picture.
   std::optional<ts::LeadIn> lead_in_{true};
   Duration led_in_for_{};
   /// The sender is the first, and was under way. Legs know the program of any later one.
   bool has_joined_late_ = true;
   LocalTime first_arrival_ = kNever;
-  /// The last sender's end, if this one may be the same.
-  LocalTime broke_off_at_ = kNever;
+  /// The sender may hold frames back while it cannot send, and the next seam may lie in one stream.
+  bool may_have_backlog_ = true;
+  bool may_run_on_ = true;
 
   LocalTime now_{};
   /// Of the last packet.
@@ -1016,6 +1004,7 @@ void Framer::handle_legs(std::vector<LegStatus> legs) { state_->handle_legs(std:
 void Framer::expect_hidden_loss() { state_->expect_hidden_loss(); }
 void Framer::expect_more(LocalTime by) { state_->expect_more(by); }
 void Framer::forget_arrivals() { state_->forget_arrivals(); }
+void Framer::set_slack(Duration slack) { state_->set_slack(slack); }
 void Framer::advance(LocalTime now) { state_->advance(now); }
 LocalTime Framer::next_wake() const { return state_->next_wake(); }
 InputStatus Framer::status(LocalTime now) const { return state_->status(now); }

@@ -30,6 +30,8 @@ class FrameSink {
   /// So many frames are missing before the one that begins next, whatever pictures' stamps say.
   /// It is called before each picture and each cut of a stream without video, and no other frame.
   virtual void note_skipped(size_t /*frames*/) {}
+  /// The frame that begins next is later than its stamps say, as are all after it.
+  virtual void note_later_line() {}
   /// Whether the frames that begin from now on are a slate's.
   virtual void note_slate(bool /*is_slate*/) {}
   /// Whole 188-byte packets, kMaxFrameBytes at most in all. `keyframe` is what is known so far.
@@ -72,6 +74,8 @@ class Framer final : public InputSink {
   void expect_more(LocalTime by) override;
   void handle_legs(std::vector<LegStatus> legs) override;
 
+  /// What the latency leaves for waits on this side of the source.
+  void set_slack(Duration slack);
   /// The oscillator has jumped, so past arrivals are no guide to capture times.
   void forget_arrivals();
 

@@ -98,25 +98,14 @@ TEST(FrozenSource, ABacklogOfOverASecondStaysWholeSoThatWhatIsNotOverduePlays) {
   }
 }
 
-TEST(FrozenSource, APipesWriterThatStalledWithItAndThawedFirstIsNotPlayedEarly) {
-  TestStream stream;
-  TestFramer test;
-  test.play(stream.frames(60));
-  test.now += 300ms;
-  const LocalTime written = test.now;
-  test.framer.handle_bytes(written, written, joined(stream.frames(18)), 300ms);
-  test.finish();
-  EXPECT_THAT(test.having(kDamaged), IsEmpty());
-  for (size_t at = 60; at < 78; ++at) EXPECT_GE(test.cuts.at(at).capture, written - 50ms) << at;
-}
-
 TEST(Framer, AnEncoderThatRestartsWithStampsThatSeemToGoOnIsTimedAfresh) {
   TestFramer test;
+  test.framer.set_slack(800ms);
   test.play(TestStream().frames(60));
   test.wait_until(test.now + 1033ms);
   const LocalTime restarted = test.now;
-  test.play(TestStream({.first_dts = 12 * kTicksPerSecond, .seed = 2}).frames(10));
-  EXPECT_EQ(test.cuts.at(60).capture, restarted);
+  test.play(TestStream({.first_dts = 12 * kTicksPerSecond, .seed = 2}).frames(20));
+  EXPECT_NEAR(to_ms(test.cuts.at(60).capture - restarted), 0, 0.001);
 }
 
 TEST(Framer, AnAnnouncedJumpOfTheTimeBaseIsASeamHoweverSmall) {
@@ -233,39 +222,18 @@ TEST(Framer, NamesWhatTheEncoderLeavesOutOnce) {
   EXPECT_EQ(warnings({.has_headers = false}, "without an SPS"), 1);
 }
 
-TEST(FrozenSource, ADoubtThatNoFreezeExplainsAddsNothingToTheSmoothing) {
+TEST(FrozenSource, AnEncoderThatStalledWithItKeepsItsFramesTimes) {
   TestStream stream;
   TestFramer test;
-  test.play(stream.frames(60));
-  test.wait_until(test.now + 200ms);
-  const LocalTime sent = test.now;
-  test.framer.handle_bytes(sent, sent, stream.next_frame(), 20ms);
-  test.finish();
-  EXPECT_GE(test.cuts.back().capture, sent - 50ms);
-}
-
-TEST(FrozenSource, WithKernelStampsALateEncoderIsNotTakenForABacklog) {
-  TestStream stream;
-  TestFramer test;
-  test.play(stream.frames(60));
-  test.now += 500ms;
-  test.framer.handle_bytes(test.now, test.now - 450ms, stream.next_frame());
-  const LocalTime sent = test.now;
-  test.play(stream.frames(1));
-  test.finish();
-  EXPECT_GE(test.cuts.back().capture, sent - 50ms);
-}
-
-TEST(FrozenSource, AnEncoderThatStalledWithItIsLateAndNoBacklog) {
-  TestStream stream;
-  TestFramer test;
+  test.framer.set_slack(800ms);
+  const LocalTime start = test.now;
   test.play(stream.frames(60));
   test.now += 150ms;
   test.framer.advance(test.now);
-  const LocalTime sent = test.now;
   test.send(joined(stream.frames(9)));
   test.finish();
-  for (size_t at = 60; at < 69; ++at) EXPECT_GE(test.cuts.at(at).capture, sent - 50ms) << at;
+  for (size_t at = 60; at < 69; ++at)
+    EXPECT_NEAR(to_ms(test.cuts.at(at).capture - start), at * 1000.0 / 60, 0.01) << at;
 }
 
 TEST(Framer, TheFirstFrameIsStampedWithItsFirstDatagram) {

@@ -71,9 +71,13 @@ void InputMonitor::note_frame(LocalTime now, Duration eaten, std::string_view da
     eaten_since_ = now;
   }
   eaten_[0] = std::max(eaten_[0], eaten);
-  if (damage.empty()) return;
-  ++status_.damaged_frames;
-  ++unreported_damage_;
+  if (!damage.empty()) note_skipped(1, damage);
+}
+
+void InputMonitor::note_skipped(size_t frames, std::string_view damage) {
+  if (frames == 0) return;
+  status_.damaged_frames += frames;
+  unreported_damage_ += frames;
   damage_ = damage;
 }
 

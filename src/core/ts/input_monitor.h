@@ -21,6 +21,8 @@ class InputMonitor {
   void note_omission(LocalTime now, std::string_view advice);
   /// `damage` is a string literal, or empty.
   void note_frame(LocalTime now, Duration eaten, std::string_view damage);
+  /// Of frames that had seemed sound.
+  void note_skipped(size_t frames, std::string_view damage);
 
   void advance(LocalTime now);
   [[nodiscard]] LocalTime next_wake() const;

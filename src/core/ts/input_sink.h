@@ -26,6 +26,8 @@ struct InputSender {
   Duration slack = kForever;
   /// It plays a file in a loop.
   bool is_slate = false;
+  /// It is a pipe or a file, whose reader keeps it to the pace of its stamps.
+  bool is_pipe = false;
   /// It takes over at a keyframe, and nothing says how many frames lie between it and the last one.
   bool is_cut = false;
   /// Of that keyframe, which comes before the sender's tables.

@@ -1,0 +1,38 @@
+# A frame's time is its place on the input's line, not its arrival
+
+Figures are simulated unless they say otherwise.
+
+## The problem
+
+A frame's capture time was its arrival, less 50 ms at most. Whatever held a frame up made it late at every site, and nothing was logged.
+Three guesses took some of that back: a backlog in the first 250 ms of a new SRT connection, a doubt of over a second from the reader, and a rest after each stop.
+Independent checks found [six ways past them](bugs/held-up-frames-play-late.md).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Redate datagrams in each leg, so that a hold-up looks like a freeze with kernel stamps | Weighed on paper. The framer judges damage by silences between arrivals, and the rest of a picture has no stamp to be dated by |
+| Keep arrivals for a sender's usual lateness, and use the line only beyond it | Weighed on paper. A host that stalls every second would pass for a habit, and the two sources would have to agree on it |
+| Every frame is on the line. A habit counts only where it would eat over two fifths of the slack | Kept. The line is the least delay of 4 s, which two sources have in common |
+
+One clock in the framer serves all legs: merged legs share a line already, and a cut begins a new one.
+
+A frame that is behind the line may be of a backlog or of a longer way, and only later frames tell. Deciding at once costs 250 ms of frames at each change that is longer than the latency,
+or plays a backlog's head late. So such a frame waits, while those after it stay level. A burst ends the wait at once, so a hold-up pays nothing for it.
+The same wait lets a new sender's first frames be dated backwards.
+
+## Wrong guesses
+
+- **A level is reached once.** A backlog that pauses passes through its old level again, and an encoder that falters hits one by chance: 2 of 200 random runs moved the line by over a second. Now three frames must rest on it.
+- **The line may rise whenever the least delay is near it.** At the end of a slow drain that put frames 5 ms late.
+- **An input that is behind for 4 s has useless stamps.** A faltering encoder is too, and two sources gave it up at different frames, 373 ms apart. It must also be falling further behind.
+- **A frame that would come before the last is of a backlog.** B-frames without a DTS do so by habit, and were skipped.
+- **A PCR can be counted on by packets.** Across a loss it lags by the loss, which now passed for a hold-up.
+
+## Cost
+
+- Frames that an encoder itself makes later than the slack are now missed and logged. They used to play late.
+- A sender of lumps has its frames played evenly, so they leave up to 320 ms sooner after their arrival than before. On real processes with lumps of a third of a second, none of 960 was lost.
+- A new sender's first frames wait 100 ms, out of the time for repair.
+- In 60 `hiccups` worlds, 1,146 of 349,312 owed frames were missed, against 8,306 of 352,110 before. The difference in what is owed is the frames that came too late.
