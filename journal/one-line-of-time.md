@@ -34,5 +34,5 @@ The same wait lets a new sender's first frames be dated backwards.
 
 - Frames that an encoder itself makes later than the slack are now missed and logged. They used to play late.
 - A sender of lumps has its frames played evenly, so they leave up to 320 ms sooner after their arrival than before. On real processes with lumps of a third of a second, none of 960 was lost.
-- A new sender's first frames wait 100 ms, out of the time for repair.
+- A new sender's first frames wait 100 ms, out of the time for repair. Those of an encoder that starts on UDP or RTP do not, since nothing has held them back.
 - In 60 `hiccups` worlds, 1,146 of 349,312 owed frames were missed, against 8,306 of 352,110 before. The difference in what is owed is the frames that came too late.

@@ -39,7 +39,8 @@ void InputPath::add(TrueTime sent, size_t feed, ByteView bytes) {
                        .join = std::exchange(socket.join, io::Join::kFollows),
                        .lost = std::exchange(socket.lost, 0),
                        .under_way = true,
-                       .may_hide_loss = !tells_of_loss_}});
+                       .may_hide_loss = !tells_of_loss_,
+                       .is_connected = is_srt_}});
 }
 
 void InputPath::lose(size_t feed) { sockets_[feed].lost += tells_of_loss_ ? 1 : 0; }

@@ -76,6 +76,9 @@ struct Hole {
 
 void AiredPictures::add(const LegPicture& picture, LocalTime arrived) {
   const bool follows_break = std::exchange(follows_break_, false) || picture.opening;
+  const Duration step = picture.name.past(last_stamped_).value_or(0s);
+  const bool leaps =
+      step < 0s || (step > kMostReordering && step > arrived - last_stamped_at_ + kMostReordering);
   entries_.push_back({.arrived = arrived,
                       .name = picture.name,
                       .sender = picture.sender,
@@ -83,9 +86,11 @@ void AiredPictures::add(const LegPicture& picture, LocalTime arrived) {
                       .follows_break = follows_break,
                       .follows_loss = picture.follows_loss,
                       .opens_stream = picture.opens_stream,
-                      .is_seam = entries_.empty() || picture.opens_stream ||
-                                 picture.name.past(last_stamped_).value_or(0s) < 0s});
-  if (picture.name.stamp) last_stamped_ = picture.name;
+                      .is_seam = entries_.empty() || picture.opens_stream || leaps});
+  if (picture.name.stamp) {
+    last_stamped_ = picture.name;
+    last_stamped_at_ = arrived;
+  }
   forget_old_pictures(entries_);
 }
 

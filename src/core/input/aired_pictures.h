@@ -77,7 +77,7 @@ class AiredPictures {
     bool follows_loss = false;
     /// Nothing lies before it, since its muxer had only just begun.
     bool opens_stream = false;
-    /// The stamps begin afresh here.
+    /// The stamps begin afresh here: they go back, or leap further than time has passed.
     bool is_seam = false;
 
     /// Its arrival, had it come by the stream's first leg.
@@ -117,6 +117,7 @@ class AiredPictures {
   bool follows_break_ = true;
   /// Of the last picture that had a stamp.
   PictureName last_stamped_;
+  LocalTime last_stamped_at_{};
 };
 
 }  // namespace lockstep::io

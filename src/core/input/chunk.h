@@ -39,6 +39,8 @@ struct Chunk {
   size_t skipped_frames = 0;
   /// That sender was ignored while the last one still sent, so it may be ahead of it or behind.
   bool was_ignored = false;
+  /// It came by a connection, so its sender can tell when nobody listens, and hold its stream back.
+  bool is_connected = false;
 };
 
 using ChunkHandler = std::function<void(Chunk)>;

@@ -114,6 +114,17 @@ TEST_F(GoingBack, DoesNotBringAPictureThatWasLostEarlier) {
   EXPECT_THAT(missed(), ElementsAre(140, 141));
 }
 
+TEST_F(GoingBack, ToWhereTheStampsHadLeaptAheadIsALoop) {
+  frames_.resize(100);
+  play(frames_);
+  test_.wait_until(test_.now + 2500ms);
+  const std::vector<Bytes> clip =
+      TestStream({.first_dts = 500 * kTicksPerSecond, .seed = 2}).frames(240);
+  for (int round = 0; round < 3; ++round) play(clip);
+  test_.finish();
+  EXPECT_EQ(std::ranges::count(test_.bytes(), clip[100]), 3);
+}
+
 TEST_F(GoingBack, InLongRunsOfBFramesWithNoDtsIsTheStreamsOwnOrder) {
   constexpr int kRun = 16;
   TestStream stream({.frame_ticks = kTicksPerSecond / 25});

@@ -14,6 +14,10 @@ constexpr size_t kMostRemembered = 32'768;
 constexpr std::int64_t kRoomBeforeFirst = 64;
 /// Two encoders of one make may open with the same datagram, whatever they show.
 constexpr int kMatchesToTrust = 3;
+/// In pictures, of which more than kPatience holds at any frame rate.
+constexpr size_t kCutsKept = 64;
+/// One picture in seven begins a full datagram by chance.
+constexpr int kAlikeInARow = 8;
 /// A leg's lag varies by less.
 constexpr Duration kJitter = 20ms;
 
@@ -37,7 +41,10 @@ void retie(LegMerge::Lane& lane, std::int64_t offset, int matches, std::int64_t 
           .matched_at = matched_at,
           .aired = lane.aired,
           .aired_at = lane.aired_at,
-          .works_until = lane.works_until};
+          .works_until = lane.works_until,
+          .is_from_start = lane.is_from_start,
+          .cuts = std::move(lane.cuts),
+          .unlike = std::move(lane.unlike)};
 }
 
 void keep_waiting(LegMerge::Lane& lane, Datagram datagram, bool at_front) {
@@ -66,6 +73,7 @@ void LegMerge::close(const Lane& lane) {
   for (auto& [number, known] : known_) {
     if (known.first == &lane) known.first = nullptr;
   }
+  for (Lane& other : lanes_) other.unlike.erase(&lane);
   lanes_.remove_if([&lane](const Lane& any) { return &any == &lane; });
 }
 
@@ -73,6 +81,8 @@ bool LegMerge::is_trusted(const Lane& lane) { return lane.matches >= kMatchesToT
 
 void LegMerge::add(Lane& lane, Datagram datagram) {
   if (lanes_.size() > 1 || !known_.empty()) datagram.hash = ts::hash_of(datagram.chunk.bytes);
+  lane.is_from_start = datagram.is_from_start;
+  if (lanes_.size() > 1) compare_cuts(lane, datagram);
   const auto can_mend = [&](const Lane& other) {
     return &other != &lane && works(datagram.added, other);
   };
@@ -89,6 +99,40 @@ void LegMerge::add(Lane& lane, Datagram datagram) {
   tie_waiting_lanes();
 }
 
+// Legs that cut one stream into other datagrams have some of them alike by chance, and their counts
+// part at the next that is not.
+void LegMerge::compare_cuts(Lane& lane, const Datagram& datagram) {
+  if (datagram.chunk.join == Join::kNewSender) {
+    lane.cuts.clear();
+    lane.unlike.clear();
+    for (Lane& other : lanes_) other.unlike.erase(&lane);
+  }
+  if (!datagram.is_landmark) return;
+  lane.cuts.emplace_back(datagram.start_hash, datagram.hash);
+  if (lane.cuts.size() > kCutsKept) lane.cuts.pop_front();
+  for (Lane& other : lanes_) {
+    const auto same =
+        std::ranges::find(other.cuts, datagram.start_hash, &std::pair<size_t, size_t>::first);
+    if (&other == &lane || same == other.cuts.end()) continue;
+    if (same->second != datagram.hash) {
+      part(lane, other);
+    } else if (lane.unlike.contains(&other)) {
+      const int left = other.unlike[&lane] = --lane.unlike[&other];
+      if (left > 0) continue;
+      lane.unlike.erase(&other);
+      other.unlike.erase(&lane);
+    }
+  }
+}
+
+void LegMerge::part(Lane& one, Lane& other) {
+  one.unlike[&other] = other.unlike[&one] = kAlikeInARow;
+  if (&one != pace_ && &other != pace_) return;
+  Lane& beside = &one == pace_ ? other : one;
+  untie(beside, std::numeric_limits<std::int64_t>::min());
+  beside.dispute.reset();
+}
+
 // A picture has one number, so a loss has then made one of the counts slip. But the leg on air may
 // bring a picture again, since a clip may loop.
 bool LegMerge::has_other_number(const Lane& lane, const Datagram& datagram,
@@ -101,6 +145,8 @@ bool LegMerge::has_other_number(const Lane& lane, const Datagram& datagram,
 
 bool LegMerge::place(Lane& lane, Datagram& datagram) {
   const std::int64_t number = datagram.count + lane.offset.value();
+  // Legs that come up together in mid-stream have nothing that the stream should begin with.
+  if (number >= next_ && number < first_number_ && !lane.is_from_start) return true;
   // The common count may have slipped while this leg was away: by a raw leg's loss, or by a leg
   // with other datagrams. What no such leg can have brought yet is new all the same.
   const LocalTime before = std::exchange(lane.arrived, datagram.chunk.arrived);
@@ -138,7 +184,7 @@ bool LegMerge::place(Lane& lane, Datagram& datagram) {
 
 void LegMerge::note_match(Lane& lane, std::int64_t number, const Datagram& datagram) {
   const Known& known = known_.at(number);
-  lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
+  if (!datagram.is_padding) lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
   lane.matched_at = number;
   if (number < next_ && is_trusted(lane)) {
     lane.aired = {datagram.count, number};
@@ -226,6 +272,12 @@ bool LegMerge::wins_dispute(const Lane& lane, std::int64_t count, std::int64_t n
 }
 
 void LegMerge::tie(Lane& lane, std::int64_t count, std::int64_t number) {
+  const auto is_tied = [](const Lane* other) { return other->offset || !other->ready.empty(); };
+  if (std::ranges::none_of(std::views::keys(lane.unlike), is_tied))
+    number_from(lane, count, number);
+}
+
+void LegMerge::number_from(Lane& lane, std::int64_t count, std::int64_t number) {
   const bool wins = wins_dispute(lane, count, number);
   if (wins) {
     const std::int64_t agreed = disputed_number(lane).value() - 1;
@@ -324,7 +376,8 @@ void LegMerge::lead_with(Lane& lane, bool may_lack_start) {
   numbers_.clear();
   std::deque<Datagram> waiting = std::exchange(lane.waiting, {});
   const std::int64_t room = may_lack_start && lanes_.size() > 1 ? kRoomBeforeFirst : 0;
-  retie(lane, next_ + room - waiting.front().count, kMatchesToTrust,
+  first_number_ = next_ + room;
+  retie(lane, first_number_ - waiting.front().count, kMatchesToTrust,
         std::numeric_limits<std::int64_t>::min());
   pace_ = &lane;
   is_at_start_ = true;
@@ -488,7 +541,7 @@ LegMerge::Lane* LegMerge::next(LocalTime now) {
 void LegMerge::compare(Lane& lane, const Datagram& taken) {
   const auto& [number, own] = lane.ready.front();
   if (own.hash != taken.hash) return untie(lane, number - 1);
-  lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
+  if (!own.is_padding) lane.matches = std::min(lane.matches + 1, kMatchesToTrust);
   lane.matched_at = std::max(lane.matched_at, number);
   if (is_trusted(lane)) {
     lane.aired = {own.count, number};

@@ -59,6 +59,13 @@ class LegMerge {
     LocalTime arrived = kLongAgo;
     /// It counts as working until then.
     LocalTime works_until = kLongAgo;
+    /// As in its newest datagram.
+    bool is_from_start = false;
+    /// The hashes of its last landmarks' first packets, and of the datagrams that held them.
+    std::deque<std::pair<size_t, size_t>> cuts;
+    /// The lanes that have had such a packet in another datagram. It is not tied beside one until
+    /// so many more have been alike.
+    std::map<const Lane*, int> unlike;
   };
 
   /// A lane stays where it is until it is closed.
@@ -120,6 +127,9 @@ class LegMerge {
   [[nodiscard]] static bool works(LocalTime now, const Lane& lane);
   [[nodiscard]] bool has_other_number(const Lane& lane, const Datagram& datagram,
                                       std::int64_t number) const;
+  void compare_cuts(Lane& lane, const Datagram& datagram);
+  /// The two cut one stream into other datagrams.
+  void part(Lane& one, Lane& other);
   /// Gives the datagram its number. Returns false if that belongs to something else.
   bool place(Lane& lane, Datagram& datagram);
   void remember(Lane& lane, std::int64_t number, const Datagram& datagram);
@@ -129,6 +139,7 @@ class LegMerge {
   [[nodiscard]] std::optional<std::int64_t> number_of(const Datagram& datagram) const;
   void lead_with(Lane& lane, bool may_lack_start);
   void tie(Lane& lane, std::int64_t count, std::int64_t number);
+  void number_from(Lane& lane, std::int64_t count, std::int64_t number);
   void tie_waiting_lanes();
   /// The first number on which the lane and the stream differ, while its own version still waits.
   [[nodiscard]] static std::optional<std::int64_t> disputed_number(const Lane& lane);
@@ -159,6 +170,8 @@ class LegMerge {
   std::int64_t next_ = 0;
   const Lane* pace_ = nullptr;
   bool is_at_start_ = true;
+  /// Of the first datagram that the last lane to begin the stream had.
+  std::int64_t first_number_ = 0;
   /// The last number that a raw leg has supplied. The common count may have slipped up to there.
   std::int64_t last_raw_ = -1;
   /// What the recent and coming numbers stand for, and the numbers of those that begin pictures.

@@ -17,6 +17,8 @@ constexpr Duration kLongestPcrStep = 100ms;
 constexpr Duration kMostAhead = 1s;
 /// More than lie between two legs that are merged.
 constexpr int kNearPictures = 32;
+/// Longer than merged legs may be apart.
+constexpr Duration kLongestStart = 300ms;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ Datagram LegPictures::add(LocalTime now, Chunk chunk, bool has_rivals) {
   if (chunk.join == Join::kNewSender || chunk.join == Join::kRenumbered) {
     lead_in_.emplace(chunk.under_way);
     is_under_way_ = chunk.under_way;
+    start_ = ts::LeadIn(false);
     opening_ = count_ + 1 + static_cast<std::int64_t>(chunk.lost);
   }
   if (chunk.join != Join::kFollows || chunk.lost > 0) {
@@ -50,6 +53,8 @@ Datagram LegPictures::add(LocalTime now, Chunk chunk, bool has_rivals) {
   datagram_ = &datagram;
   aligner_.add(datagram.chunk.bytes);
   datagram_ = nullptr;
+  datagram.is_padding &= aligner_.held_bytes() == 0;
+  datagram.is_from_start = !start_.is_mid_stream();
   return datagram;
 }
 
@@ -68,6 +73,7 @@ void LegPictures::take_packets(ByteView packets) {
   has_lost_ |= aligner_.gap().bytes > 0;
   std::uint64_t position = position_ - aligner_.bytes_from_run();
   ts::for_each_packet(packets, [&](const ts::Packet& packet) {
+    datagram_->is_padding &= packet.pid() == ts::kNullPid;
     if (packet.pid() != ts::kNullPid && !packet.has_error()) take_packet(packet, position);
     position += ts::kPacketBytes;
   });
@@ -113,6 +119,7 @@ void LegPictures::follow_counter(const ts::Packet& packet, std::uint64_t positio
 void LegPictures::take_packet(const ts::Packet& packet, std::uint64_t position) {
   choose_pid(packet);
   if (lead_in_) lead_in_->add(packet);
+  if (datagram_->added < sender_since_ + kLongestStart) start_.add(packet);
   if (follows_counters_) follow_counter(packet, position);
   if (packet.pid() == pcr_pid_ || packet.pid() == pid_) {
     if (const std::optional<ts::Ticks> pcr = packet.pcr()) pcr_ = pcr;
@@ -170,6 +177,7 @@ void LegPictures::begin_picture(const ts::Packet& packet, std::uint64_t position
   if (is_keyframe || history_.empty()) keyframe_at_ = picture_at_;
   if (picture.opens_stream) opened_at_ = picture.arrived;
   note_landmark(picture);
+  datagram_->start_hash = ts::hash_of(packet.bytes());
   datagram_->starts.push_back(picture.number);
   history_.push_back(picture);
   forget_old_pictures(history_);

@@ -30,6 +30,12 @@ struct Datagram {
   bool is_landmark = false;
   /// Of its bytes, where there are other legs to compare it with.
   size_t hash = 0;
+  /// Of the first packet of the last of those pictures, if it is a landmark.
+  size_t start_hash = 0;
+  /// Nothing has shown that its sender's muxer began before that sender was heard.
+  bool is_from_start = false;
+  /// It holds only null packets, which are the same anywhere in any stream.
+  bool is_padding = true;
   /// The stream shows a loss just before it, which its transport has not counted.
   bool has_slipped = false;
   /// Only the stamps show that loss, so it may lie anywhere since the last picture began.
@@ -92,6 +98,8 @@ class LegPictures {
   /// Until a new sender's first picture.
   std::optional<ts::LeadIn> lead_in_;
   bool is_under_way_ = false;
+  /// Takes a sender's first packets, also beyond its first picture.
+  ts::LeadIn start_{false};
   ts::Pid pid_ = ts::kNullPid;
   ts::Pid pcr_pid_ = ts::kNullPid;
   std::optional<ts::VideoCodec> codec_;

@@ -34,6 +34,13 @@ Datagram split(Datagram& datagram, std::uint64_t position) {
   return rest;
 }
 
+/// Sound has no codec, and no keyframes to wait for.
+void describe_first(const LegPicture& picture, std::optional<ts::VideoCodec> codec,
+                    InputSender& sender) {
+  sender.codec = codec.value_or(ts::VideoCodec::kOther);
+  if (codec && picture.is_keyframe) sender.keyframe_pid = picture.pid;
+}
+
 }  // namespace
 
 LegSelector::Leg& LegSelector::open(bool replaces_closed) {
@@ -119,6 +126,7 @@ std::vector<LegSelector::Leg*> LegSelector::by_rank() {
 }
 
 void LegSelector::advance(LocalTime now, InputSink& sink) {
+  borrowed_until_ = sink.borrowed_until(now);
   if (now > picture_time_ + kLongestPicture && merge_.works(now)) {
     if (const std::optional<Start> next = preferred(now)) lead_with(*next->leg, next->picture);
   }
@@ -145,9 +153,10 @@ void LegSelector::replace_silent(LocalTime now) {
   if (const std::optional<Start> next = preferred(now)) return lead_with(*next->leg, next->picture);
 
   std::vector<Leg*> legs = by_rank();
-  const bool has_failed = std::ranges::none_of(legs, [&](const Leg* leg) {
-    return is_on_air(*leg) && now < handed_over_at_ + silence_of(*leg);
-  });
+  const bool has_failed =
+      now >= borrowed_until_ + kSilence && std::ranges::none_of(legs, [&](const Leg* leg) {
+        return is_on_air(*leg) && now < handed_over_at_ + silence_of(*leg);
+      });
   std::erase_if(legs, [](const Leg* leg) { return leg->lane_.waiting.empty(); });
   if (std::ranges::any_of(legs, [this](Leg* leg) { return go_on_with_same_sender(*leg); })) return;
   std::ranges::stable_partition(legs, [this](const Leg* leg) { return is_on_air(*leg); });
@@ -232,7 +241,8 @@ const LegPicture* LegSelector::first_start(LocalTime now, Leg& leg) {
   const Duration oldest = std::clamp(slack_, kSilence + 50ms, 2 * kSilence);
   const auto is_fit_for_cut = [&](const LegPicture& picture) {
     return (picture.is_keyframe || !leg.pictures_.shows_keyframes(now)) &&
-           picture.arrived > picture_time_ && picture.added >= now - oldest;
+           picture.arrived > std::max(picture_time_, borrowed_until_) &&
+           picture.added >= now - oldest;
   };
   const auto first = std::ranges::lower_bound(history, leg.lane_.waiting.front().position, {},
                                               &LegPicture::position);
@@ -305,9 +315,9 @@ void LegSelector::lead_with(Leg& leg, const LegPicture* picture) {
                                      .slack = slack_,
                                      .is_slate = leg.is_slate,
                                      .is_pipe = leg.has_one_writer,
+                                     .is_connected = first.chunk.is_connected,
                                      .is_cut = !is_first && !is_own_sender}};
-  if (picture != nullptr && !has_opening)
-    handover_->sender->codec = leg.pictures_.codec().value_or(ts::VideoCodec::kOther);
+  if (picture != nullptr) describe_first(*picture, leg.pictures_.codec(), *handover_->sender);
   if (!is_same_leg) cut_to_ = &leg;
   leader_ = &leg;
   led_from_ = first.position;

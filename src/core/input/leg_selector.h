@@ -3,9 +3,10 @@
 // Puts one leg of an input on air, together with those that LegMerge proves to be its copies.
 // Nothing downstream knows of the others.
 //
-// The leg on air is left for two reasons only: it has brought nothing new for 300 ms, or a leg that
-// is listed before it has worked for 2 s. Either is a cut. The sink is told to forget the old
-// input, and the new leg starts at a keyframe that has not aired, with its own times.
+// The leg on air is left for two reasons only: neither it nor a loan has brought anything new for
+// 300 ms, or a leg that is listed before it has worked for 2 s. Either is a cut. The sink is told
+// to forget the old input, and the new leg starts at a keyframe that has not aired, with its own
+// times.
 
 #include <list>
 
@@ -133,6 +134,8 @@ class LegSelector {
   const Leg* open_leg_ = nullptr;
   std::uint64_t open_number_ = 0;
   LocalTime picture_time_ = kLongAgo;
+  /// As the sink has last said.
+  LocalTime borrowed_until_ = kLongAgo;
   bool shows_slate_ = false;
   /// When bytes last went on air, and their time.
   LocalTime handed_over_at_ = kLongAgo;

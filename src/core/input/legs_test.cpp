@@ -86,7 +86,7 @@ class TwoLegs : public testing::Test {
         unwrappers_[leg].add(std::move(chunk));
       }
       for (RtpUnwrapper& unwrapper : unwrappers_) unwrapper.advance(test_.now);
-      legs_.advance(test_.now, test_.framer);
+      legs_.advance(test_.now, *sink_);
     }
   }
 
@@ -130,12 +130,72 @@ class TwoLegs : public testing::Test {
 
   std::vector<Bytes> frames_ = opened(ts::TestStream().frames(600));
   ts::TestFramer test_;
+  InputSink* sink_ = &test_.framer;
   LocalTime start_ = test_.now;
   Legs legs_;
   std::array<RtpUnwrapper, 3> unwrappers_{unwrapper_of(0), unwrapper_of(1), unwrapper_of(2)};
   std::array<bool, 3> heard_{};
   std::multimap<LocalTime, std::pair<size_t, Chunk>> arrivals_;
 };
+
+/// Passes nothing on, and has a loan until a given time.
+class BorrowingSink final : public InputSink {
+ public:
+  explicit BorrowingSink(LocalTime loan_ends) : loan_ends_(loan_ends) {}
+
+  void handle_bytes(LocalTime, LocalTime, ByteView, Duration) override {}
+  void handle_loss(LocalTime, size_t) override {}
+  void handle_restart(LocalTime, InputSender) override {}
+  void handle_legs(std::vector<LegStatus>) override {}
+  [[nodiscard]] LocalTime borrowed_until(LocalTime now) const override {
+    return std::min(now, loan_ends_);
+  }
+
+ private:
+  LocalTime loan_ends_;
+};
+
+TEST_F(TwoLegs, AreNotLeftWhileALoanStandsIn) {
+  BorrowingSink sink(start_ + 5s);
+  sink_ = &sink;
+  send(0, frames_, {.loses = [](size_t, Duration sent) { return sent > 2s; }});
+  send(1, ts::TestStream({.first_dts = 500 * ts::kTicksPerSecond, .seed = 2}).frames(600), {});
+  run_until(5s + LegMerge::kSilence);
+  EXPECT_EQ(test_.events.count("leg_changed"), 0);
+  run_until(6s);
+  EXPECT_EQ(test_.events.count("leg_changed"), 1);
+}
+
+TEST_F(TwoLegs, ThatCutOneStreamIntoOtherDatagramsAreNotMerged) {
+  frames_ = opened(ts::TestStream({.mux_bps = 9e6}).frames(600));
+  std::vector<Bytes> filled;
+  Bytes held;
+  for (const Bytes& frame : frames_) {
+    held.insert(held.end(), frame.begin(), frame.end());
+    const auto rest = held.end() - static_cast<std::ptrdiff_t>(held.size() % kRtpPayloadBytes);
+    filled.emplace_back(held.begin(), rest);
+    held.erase(held.begin(), rest);
+  }
+  legs_.set_slack(800ms);
+  send(0, frames_, {.is_rtp = false, .jitter = 3ms});
+  send(1, filled, {.delay = 1ms});
+  run_until(9s);
+  EXPECT_TRUE(status(1).is_fallback);
+  EXPECT_THAT(missed(), IsEmpty());
+}
+
+TEST_F(TwoLegs, ThatComeUpTogetherInMidStreamKeepTheQuickerOnesTimes) {
+  legs_.set_slack(800ms);
+  const auto is_down = [](size_t, Duration sent) { return sent < 2100ms; };
+  send(0, frames_, {.loses = is_down});
+  send(1, frames_, {.delay = 100ms, .loses = [](size_t, Duration sent) { return sent < 2s; }});
+  run_until(5s);
+  for (const ts::FrameCollector::Cut& cut : test_.cuts) {
+    const auto place = std::ranges::find(frames_, cut.bytes) - frames_.begin();
+    EXPECT_NEAR(to_ms(cut.capture - start_ - (kFrameTime * place)), 0, 1) << place;
+  }
+  EXPECT_GT(test_.cuts.size(), 150);
+}
 
 TEST(LegPictures, TheStepAfterTheFirstTwoFieldsIsNoHiddenLoss) {
   ts::TestStream stream;

@@ -7,6 +7,7 @@
 #include "core/base/frame.h"
 #include "core/base/invariant.h"
 #include "core/ledger/ledger.h"
+#include "core/ts/keyframe_finder.h"
 
 namespace lockstep {
 namespace {
@@ -18,6 +19,8 @@ constexpr Duration kShortestSilence = 20ms;
 constexpr Duration kLongestUnvouched = 50ms;
 /// After the wait for a loan, for a picture from which it is safe to go on.
 constexpr Duration kLongestWaitForAnchor = 300ms;
+/// An encoder may have made one keyframe, and go on with intra refresh.
+constexpr Duration kLongestWaitAtCut = 10s;
 /// A sender that has filled so many has filled the ones that were lost.
 constexpr size_t kFullByHabit = 100;
 
@@ -27,6 +30,11 @@ bool goes_straight_on(const PacketLog& input, CopyPlace place) {
 
 bool begins_picture(const PacketLog::Entry& entry) {
   return entry.is_anchored && entry.packet().starts_unit();
+}
+
+std::uint64_t content_of(const PacketLog::Entry& start) {
+  return head_hash(start.packet()) -
+         ts::pes_start(start.packet()).value_or(ts::PesStart{}).dts.value_or(0);
 }
 
 /// The loan has brought some of the pictures that a cut has leapt over, so their count is void.
@@ -123,6 +131,8 @@ void Splicer::stand_aside(LocalTime now) {
     borrowed_place_.reset();
   }
   if (break_) pass_break(now, *std::exchange(break_, {}));
+  cut_.reset();
+  is_loan_ready_ = false;
 }
 
 void Splicer::note_pause(LocalTime arrived, Duration pause) {
@@ -154,6 +164,7 @@ void Splicer::advance(LocalTime now) {
       (is_silent(now) || now >= unvouched_.front().arrived + kLongestUnvouched)) {
     log_unvouched(false);
   }
+  is_loan_ready_ = false;
   while (patience_) {
     find_own_place(now);
     if (has_own() && goes_straight_on(own_, own_place_)) {
@@ -162,6 +173,7 @@ void Splicer::advance(LocalTime now) {
     }
     if (!has_own() && !is_silent(now)) break;
     find_borrowed_place();
+    is_loan_ready_ = !has_own() && borrowed_start();
     const std::optional<Leg> leg = next_leg(now);
     if (!leg || (leg == Leg::kBorrowed && is_borrowed_early(now))) break;
     if (leg == Leg::kOwn) {
@@ -195,8 +207,11 @@ void Splicer::find_own_place(LocalTime now) {
 void Splicer::skip_lent_pictures() {
   for (Serial serial = own_place_.next; serial < own_.end(); ++serial) {
     if (!begins_picture(own_[serial])) continue;
-    const auto lent =
-        std::ranges::find(lent_, head_hash(own_[serial].packet()), &LentPicture::head);
+    auto lent = std::ranges::find(lent_, head_hash(own_[serial].packet()), &LentPicture::head);
+    // Only its stamp names a picture that recurs, as a still does.
+    const std::uint64_t content = content_of(own_[serial]);
+    if (lent == lent_.end() && std::ranges::count(lent_, content, &LentPicture::content) == 1)
+      lent = std::ranges::find(lent_, content, &LentPicture::content);
     // It may also lie in a hole that the loan has leapt over.
     if (lent == lent_.end() && !(own_place_.lacked > 0 && is_among(passed_, own_[serial])))
       continue;
@@ -277,6 +292,7 @@ bool Splicer::has_proven_hole(LocalTime now) const {
 
 std::optional<Splicer::Serial> Splicer::borrowed_start() const {
   if (!borrowed_place_ || borrowed_place_->next == borrowed_.end()) return std::nullopt;
+  if (cut_ && cut_->has_skipped) return std::nullopt;
   const CopyPlace place = *borrowed_place_;
   // Without a break of its own, a loan that lacks some of the output has fallen behind it.
   if (borrowed_[place.next].break_before == nullptr)
@@ -341,6 +357,7 @@ void Splicer::pass_own_run(LocalTime now) {
   if (skipped_sender_) pass_break(now, {.new_sender = after_loan(*skipped_sender_)});
   cross_break(now, own_, own_place_, first,
               falls_short && told < own_place_.lacked * ts::kPacketBytes);
+  if (cut_ && (skipped_sender_ || first > next)) cut_->has_skipped = true;
   pass_own_packets(now);
 }
 
@@ -349,10 +366,14 @@ void Splicer::pass_own_packets(LocalTime now) {
   own_reached_ = kNever;
   skipped_sender_.reset();
   skip_overtaken(now);
-  if (!has_own()) return;
+  const Serial from = own_place_.next;
+  skip_to_keyframe();
+  if (!has_own() || (own_place_.next > from && own_[own_place_.next].break_before != nullptr))
+    return;
   Serial& next = own_place_.next;
   do {
     pass(now, own_[next], own_[next].arrived);
+    if (cut_ && (cut_->has_skipped || own_[next].packet().pid() == cut_->pid)) cut_.reset();
     is_own_unplaced_ = is_own_unplaced_ && !begins_picture(own_[next]);
     ++next;
     if (borrowed_place_) ++borrowed_place_->lacked;
@@ -368,9 +389,27 @@ void Splicer::skip_overtaken(LocalTime now) {
   // The last picture that was lent needs its time too.
   lent_until_ = passed_arrival_ + kShortestSilence + kLongestUnvouched;
   while (is_overtaken()) ++own_place_.next;
+  if (cut_) cut_->has_skipped = true;
   passed_break_ = {.lost_bytes = kUnknownLoss};
   passed_counters_ = {};
   output_.handle_loss(now);
+}
+
+void Splicer::skip_to_keyframe() {
+  if (!cut_ || !cut_->has_skipped) return;
+  const auto may_start = [this](const PacketLog::Entry& entry) {
+    const ts::Packet packet = entry.packet();
+    if (entry.arrived > cut_->since + kLongestWaitAtCut) return begins_picture(entry);
+    return packet.starts_unit() && packet.pid() == cut_->pid &&
+           (packet.random_access() ||
+            (cut_->codec != ts::VideoCodec::kOther && !packet.scrambled() &&
+             ts::may_start_keyframe(cut_->codec, packet)));
+  };
+  for (Serial& next = own_place_.next; has_own() && !may_start(own_[next]);) {
+    passed_break_ = {.lost_bytes = kUnknownLoss};
+    ++next;
+    if (has_own() && own_[next].break_before != nullptr) return;
+  }
 }
 
 LocalTime Splicer::borrowed_arrival() const {
@@ -395,7 +434,8 @@ void Splicer::pass_borrowed_run(LocalTime now) {
     pass(now, entry, std::min(arrived, latest));
     ++own_place_.lacked;
     if (begins_picture(entry)) {
-      lent_.push_back({head_hash(entry.packet()), passed_.end() - 1, passed_arrival_});
+      lent_.push_back(
+          {head_hash(entry.packet()), content_of(entry), passed_.end() - 1, passed_arrival_});
       if (lent_.size() > Ledger::kMostEntries || lent_.front().arrived < now - Ledger::kMemory)
         lent_.pop_front();
     }
@@ -432,7 +472,12 @@ void Splicer::cross_break(LocalTime now, const PacketLog& input, CopyPlace& plac
 
 void Splicer::pass_break(LocalTime now, const PacketLog::Break& gap) {
   has_passed_restart_ |= gap.new_sender && patience_;
-  if (gap.new_sender) output_.handle_restart(now, *gap.new_sender);
+  if (const std::optional<InputSender>& sender = gap.new_sender) {
+    cut_.reset();
+    if (sender->is_cut && sender->keyframe_pid && patience_)
+      cut_ = {*sender->keyframe_pid, sender->codec, now};
+    output_.handle_restart(now, *sender);
+  }
   if (gap.lost_bytes > 0) output_.handle_loss(now, gap.lost_bytes);
 }
 

@@ -34,6 +34,9 @@ class Splicer final : public InputSink {
     output_.expect_hidden_loss();
   }
   void expect_more(LocalTime by) override { output_.expect_more(by); }
+  [[nodiscard]] LocalTime borrowed_until(LocalTime now) const override {
+    return is_loan_ready_ ? now : lent_until_;
+  }
   void handle_legs(std::vector<LegStatus> legs) override { output_.handle_legs(std::move(legs)); }
 
   /// How long packets after a break may wait for those before it. With nothing, as when there is
@@ -151,6 +154,8 @@ class Splicer final : public InputSink {
   void pass_own_packets(LocalTime now);
   /// After a cut to a quicker leg, a loan may have used up the time of that leg's first pictures.
   void skip_overtaken(LocalTime now);
+  /// A cut whose keyframe has been passed over goes on from the next.
+  void skip_to_keyframe();
   void pass_borrowed_run(LocalTime now);
   /// Moves `place` on to `first`, and tells the output what may be missing before that.
   void cross_break(LocalTime now, const PacketLog& input, CopyPlace& place, Serial first,
@@ -172,7 +177,9 @@ class Splicer final : public InputSink {
   CopyPlace own_place_;
   std::optional<CopyPlace> borrowed_place_;
   struct LentPicture {
+    /// With its stamp, and without, since another muxer may have stamped it anew.
     std::uint64_t head = 0;
+    std::uint64_t content = 0;
     /// Where and when it was passed on.
     Serial serial = 0;
     LocalTime arrived{};
@@ -186,6 +193,14 @@ class Splicer final : public InputSink {
   /// When the last that it did reach was passed on, and any new sender that it had on the way.
   LocalTime own_reached_ = kNever;
   std::optional<InputSender> skipped_sender_;
+  /// Our own input has been cut to a keyframe, and the output has had none from it.
+  struct Cut {
+    ts::Pid pid = ts::kNullPid;
+    ts::VideoCodec codec = ts::VideoCodec::kOther;
+    LocalTime since{};
+    bool has_skipped = false;
+  };
+  std::optional<Cut> cut_;
   /// Raw datagrams without video, which wait for the video's counter to show that no hole is before
   /// them. Once passed on, they would be in the way of a loan.
   std::vector<Datagram> unvouched_;
@@ -208,6 +223,8 @@ class Splicer final : public InputSink {
   /// Or when that was handed to us, if legs had waited for each other, which is no silence.
   LocalTime heard_at_ = kLongAgo;
   LocalTime passed_arrival_ = kLongAgo;
+  /// Our own input is silent, and the loan has more.
+  bool is_loan_ready_ = false;
   /// The time that the last loan has taken up.
   LocalTime lent_until_ = kLongAgo;
   LocalTime held_up_at_ = kLongAgo;

@@ -43,7 +43,7 @@ void CaptureClock::add(LocalTime now, LocalTime arrived, const Stamps& stamps) {
   if (frame.is_stamped()) {
     has_moved_ |= fit_of(frame).has_stepped();
     follow_opening(frame);
-    waiting_.back().is_of_opening = opening_.has_value();
+    waiting_.back().is_of_opening = is_backlog_in_doubt();
     if (!opening_) habit_.add(arrived, lateness(frame));
   }
   advance(now);
@@ -55,7 +55,7 @@ void CaptureClock::add_lost(LocalTime now, LocalTime time) {
 }
 
 void CaptureClock::follow_opening(const Frame& frame) {
-  if (std::exchange(expects_opening_, false) && slack_) opening_ = {frame, frame};
+  if (std::exchange(expects_opening_, false)) opening_ = {frame, frame};
   if (!opening_) return;
   if (least_lateness(opening_->gained) > kLeastGain) opening_->gained = frame;
   if (frame.arrived >= opening_->gained.arrived + quiet_to_end_opening() ||
@@ -72,7 +72,7 @@ void CaptureClock::end_opening() {
   const bool has_paused = last_arrival_ < gained.arrived + kMostJitter;
   habit_.note_opening(gained.arrived, least_lateness(first), has_paused);
   // So few frames do not show which timeline fits, or which of them are second fields.
-  if (least_lateness(first) <= kLongestField) go_by_arrivals();
+  if (may_have_backlog_ && least_lateness(first) <= kLongestField) go_by_arrivals();
 }
 
 void CaptureClock::advance(LocalTime now) {
@@ -89,7 +89,7 @@ LocalTime CaptureClock::next_wake() const {
 
 LocalTime CaptureClock::first_waits_until() const {
   if (!slack_) return kLongAgo;
-  if (opening_) return waiting_.front().seen + kLongestWaitInBacklog;
+  if (is_backlog_in_doubt()) return waiting_.front().seen + kLongestWaitInBacklog;
   // Times only rise, so a frame without a stamp must not get ahead of a backlog that follows it.
   const auto frame = std::ranges::find_if(waiting_, &Frame::is_stamped);
   if (frame == waiting_.end())
@@ -110,7 +110,7 @@ void CaptureClock::date_first() {
     held_for_ = frame.arrived - time > kMostJitter ? frame.arrived - time : 0s;
   } else if (const auto next = std::ranges::find_if(waiting_, &Frame::is_stamped);
              next != waiting_.end()) {
-    time = std::min(time, time_of(*next) - ((next - waiting_.begin()) * 1us));
+    time = std::min(time, time_of(*next));
   }
   waiting_.pop_front();
   // A backlog may reach back to before the last sender's end, and its frames would play late.
@@ -118,7 +118,7 @@ void CaptureClock::date_first() {
       frame.is_of_opening && time < last_ - kMostJitter && frame.arrived - time > room();
   before_last_ = std::exchange(last_, std::max(time, last_ + 1us));
   dates_.push_back({.capture = last_,
-                    .is_unknown = opening_ || is_overtaken,
+                    .is_unknown = is_backlog_in_doubt() || is_overtaken,
                     .moves_line = std::exchange(has_moved_, false)});
 }
 
@@ -192,7 +192,7 @@ void CaptureClock::cross_seam(LocalTime arrived, const Stamps& stamps) {
   if (stamps.pcr) due = by_pcr_.predict(*stamps.pcr);
   if (stamps.dts) due = by_dts_.predict(*stamps.dts);
   // A sender that has had no room for all of its backlog leaps from that to the present.
-  if (!due || (!opening_ && *due >= arrived - kMostJitter)) restart();
+  if (!due || (!is_backlog_in_doubt() && *due >= arrived - kMostJitter)) restart();
 }
 
 void CaptureClock::restart(bool may_have_backlog) {
@@ -205,7 +205,8 @@ void CaptureClock::restart(bool may_have_backlog) {
   held_for_ = {};
   last_arrival_ = kLongAgo;
   opening_.reset();
-  expects_opening_ = may_have_backlog;
+  expects_opening_ = true;
+  may_have_backlog_ = may_have_backlog;
 }
 
 void CaptureClock::go_by_arrivals() {

@@ -110,6 +110,7 @@ class CaptureClock {
   /// Counted from 1.
   [[nodiscard]] LocalTime time_of_last(size_t place) const;
 
+  [[nodiscard]] bool is_backlog_in_doubt() const { return opening_ && may_have_backlog_ && slack_; }
   void follow_opening(const Frame& frame);
   [[nodiscard]] Duration quiet_to_end_opening() const;
   void end_opening();
@@ -125,6 +126,7 @@ class CaptureClock {
   bool follows_pcr_ = false;
   LatenessHabit habit_;
   bool expects_opening_ = true;
+  bool may_have_backlog_ = true;
   std::optional<Opening> opening_;
   std::deque<Frame> waiting_;
   std::deque<Date> dates_;

@@ -176,6 +176,7 @@ class Framer::State {
     sink_.note_slate(sender.is_slate);
     first_arrival_ = kNever;
     may_have_backlog_ = !sender.is_slate && !sender.is_pipe;
+    is_connected_ = sender.is_connected;
     may_run_on_ = may_have_backlog_ && sender.under_way && !sender.is_cut;
     if (!started_) clock_.restart(may_have_backlog_);
     seam_ = started_;
@@ -492,6 +493,7 @@ class Framer::State {
     resumes_ = (lead_in_->is_mid_stream() || is_plain) && (counters_broke_ || has_other_stamps);
     // Sound has no keyframes, so only its tables tell a restart behind a muxer from a loss.
     resumes_ &= !has_hole_ && (is_plain || verdict.video || !has_other_stamps);
+    begins_live_ = !is_connected_ && !lead_in_->is_mid_stream() && !is_plain;
     lead_in_.reset();
     return false;
   }
@@ -746,7 +748,9 @@ class Framer::State {
   void tell_clock(const ts::Packet& packet, ts::CaptureClock::Stamps stamps, LocalTime arrived,
                   bool afresh) {
     const bool steps_back = steps_back_alone(packet, stamps);
-    if (afresh && may_run_on_ && !steps_back) {
+    if (std::exchange(begins_live_, false)) {
+      clock_.restart(/*may_have_backlog=*/false);
+    } else if (afresh && may_run_on_ && !steps_back) {
       clock_.cross_seam(arrived, stamps);
     } else if (afresh || steps_back) {
       clock_.restart(may_have_backlog_);
@@ -916,6 +920,9 @@ class Framer::State {
   /// The sender may hold frames back while it cannot send, and the next seam may lie in one stream.
   bool may_have_backlog_ = true;
   bool may_run_on_ = true;
+  bool is_connected_ = false;
+  /// The picture at hand is its encoder's first, and nothing has kept that waiting for us.
+  bool begins_live_ = false;
 
   LocalTime now_{};
   /// Of the last packet.

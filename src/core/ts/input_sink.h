@@ -28,8 +28,12 @@ struct InputSender {
   bool is_slate = false;
   /// It is a pipe or a file, whose reader keeps it to the pace of its stamps.
   bool is_pipe = false;
+  /// It may have held even the start of its stream back, until its call was answered.
+  bool is_connected = false;
   /// It takes over at a keyframe, and nothing says how many frames lie between it and the last one.
   bool is_cut = false;
+  /// Of its first picture, if that is a keyframe. A stream that shows none is cut anywhere.
+  std::optional<ts::Pid> keyframe_pid;
   /// Of that keyframe, which comes before the sender's tables.
   ts::VideoCodec codec = ts::VideoCodec::kOther;
 };
@@ -53,6 +57,8 @@ class InputSink {
   virtual void expect_hidden_loss() {}
   /// If the stream has paused, a slower leg will have come to that place by then.
   virtual void expect_more(LocalTime /*by*/) {}
+  /// Until when another source's input has stood in for this one. It is `now` while it can.
+  [[nodiscard]] virtual LocalTime borrowed_until(LocalTime /*now*/) const { return kLongAgo; }
   /// The state of the legs that the stream comes by, for the node's status.
   virtual void handle_legs(std::vector<LegStatus> legs) = 0;
 };

@@ -126,7 +126,8 @@ class SrtReader {
                                     .doubt = doubt,
                                     .bytes{buffer.begin(), buffer.begin() + size},
                                     .lost = lost,
-                                    .under_way = connection.heard < connection.settled});
+                                    .under_way = connection.heard < connection.settled,
+                                    .is_connected = true});
     }
     return true;
   }

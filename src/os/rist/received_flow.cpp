@@ -64,8 +64,11 @@ void ReceivedFlow::add(LocalTime arrived, Duration doubt, const io::RtpPacket& p
       tuning_.goes_by_arrival
           ? time_by_arrival(arrived, behind)
           : latest_stamp_ + Ticks{static_cast<std::int32_t>(packet.stamp - latest_stamp_.count())};
-  io::Chunk chunk{
-      .arrived = arrived, .doubt = doubt, .bytes = whole_payload(packet), .under_way = true};
+  io::Chunk chunk{.arrived = arrived,
+                  .doubt = doubt,
+                  .bytes = whole_payload(packet),
+                  .under_way = true,
+                  .is_connected = true};
 
   marks_repairs_ |= (packet.source & kRepairBit) == 0;
   const bool is_repair = marks_repairs_ && (packet.source & kRepairBit) != 0;
