@@ -43,10 +43,24 @@ TEST_F(WorkAside, NoEntryIsCheckedOrTakenInATurn) {
   network.run_for(5s);
   EXPECT_FALSE(south.allows("rome"));
   for (size_t next = 0; next < held.size(); ++next) {
-    held[next]();
+    std::exchange(held[next], nullptr)();
     south.control.finish_work(network.now);
   }
   EXPECT_TRUE(south.allows("rome"));
+}
+
+TEST_F(WorkAside, TheNewsOfALongChangeCostsNoWorkUntilThatHasCome) {
+  Member& west = add("west", Role::kRelay);
+  network.one_way = 50ms;
+  network.run_for(5s);
+  std::vector<std::function<void()>> held;
+  west.control.work_aside([&](std::function<void()> work) { held.push_back(std::move(work)); });
+  run(source, [](const FactMap&) { return Change{.edits = {{"large", Bytes(100'000)}}}; });
+  network.run_for(5s);
+  ASSERT_EQ(held.size(), 1);
+  std::exchange(held.front(), nullptr)();
+  west.control.finish_work(network.now);
+  EXPECT_EQ(west.control.log()->position(), source.control.log()->position());
 }
 
 TEST_F(WorkAside, AFileThatTakesSecondsAtEachStepComesIntoForce) {

@@ -177,15 +177,18 @@ SecretSeed Copies::secret() const {
   return own.sources_secret.value_or(voter_.sources_secret().value_or(own.secret));
 }
 
-SealedLog::Volume Copies::seal_rest() {
-  const auto seal = [this] {
-    const auto rest = log_.entries_after(volumes_.empty() ? Position{} : volumes_.back().second);
-    return sealed(sealed_with_, pack(std::vector(rest.begin(), rest.end()), named(), serial_));
+std::optional<SealedLog::Volume> Copies::seal_rest() {
+  const auto seal = [this](std::span<const SignedEntry> entries) {
+    return sealed(sealed_with_,
+                  pack(std::vector(entries.begin(), entries.end()), named(), serial_));
   };
-  SealedLog::Volume rest = seal();
-  if (rest.box.size() <= kVolumeBytes) return rest;
-  volumes_.emplace_back(std::move(rest), log_.position());
-  return seal();
+  const auto rest = log_.entries_after(volumes_.empty() ? Position{} : volumes_.back().second);
+  const auto page = first_entries(rest, 2 * kVolumeBytes);
+  SealedLog::Volume volume = seal(page);
+  const bool is_all = page.size() == rest.size();
+  if (is_all && volume.box.size() <= kVolumeBytes) return volume;
+  volumes_.emplace_back(std::move(volume), page.back().position());
+  return is_all ? std::optional(seal({})) : std::nullopt;
 }
 
 void Copies::send(LocalTime now, NodeId edge, const SealedLog::Volume& rest) {
@@ -223,9 +226,10 @@ void Copies::leave(LocalTime now, bool is_only_server) {
     return has_news && left.sent_digests == left.received_digests;
   };
   if (std::ranges::none_of(edges, is_due)) return;
-  const SealedLog::Volume rest = seal_rest();
+  const std::optional<SealedLog::Volume> rest = seal_rest();
+  if (!rest) return;
   for (const KnownServer& edge : edges | std::views::filter(is_due))
-    send(now, node_id(edge.name), rest);
+    send(now, node_id(edge.name), *rest);
 }
 
 std::vector<SignedEntry> Copies::open(NodeId edge, ByteView letter) {

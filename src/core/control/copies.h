@@ -68,8 +68,9 @@ class Copies {
   /// Whether the copy and this log have forked, and the copy has a decision after that.
   [[nodiscard]] bool is_other_branch(std::span<const SignedEntry> copy) const;
   [[nodiscard]] SecretSeed secret() const;
-  /// Closes a volume if that is due, and returns the rest.
-  SealedLog::Volume seal_rest();
+  /// Closes a volume if that is due, and returns the rest. Nothing while more volumes are due,
+  /// since a turn has time for only one.
+  std::optional<SealedLog::Volume> seal_rest();
   void send(LocalTime now, NodeId edge, const SealedLog::Volume& rest);
 
   Neighbourhood& around_;

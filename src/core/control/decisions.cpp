@@ -18,6 +18,27 @@ std::shared_ptr<const Rights> table_in_force(const FactMap& facts) {
   return std::make_shared<Rights>(*std::move(table));
 }
 
+/// Whether its end is to be warned of. It narrows `holds` to the dates that give the same answer.
+bool is_ending(const Period& period, UtcTime date, Period& holds) {
+  // A right that is shorter than the warning would be warned of from its start.
+  if (period.until - period.from <= kWarningTime) return false;
+  for (const UtcTime turn : {period.until - kWarningTime, period.until}) {
+    if (turn <= date) holds.from = std::max(holds.from, turn);
+    if (turn > date) holds.until = std::min(holds.until, turn);
+  }
+  return date < period.until && period.until <= date + kWarningTime;
+}
+
+using EdgesByHolder = std::map<std::string, std::vector<NodeId>>;
+
+EdgesByHolder edges_by_holder(const Rights& table) {
+  EdgesByHolder edges;
+  for (const auto& [edge, holders] : table.holders_by_edge()) {
+    for (const std::string& holder : holders) edges[holder].push_back(node_id(edge));
+  }
+  return edges;
+}
+
 }  // namespace
 
 std::optional<ControlRecord> control_in(std::string_view key, const ControlFact& control) {
@@ -142,17 +163,8 @@ bool Decisions::is_between_matches(const std::string& feed, UtcTime date) const 
 Decisions::EndWarning Decisions::warning_of_end(const std::string& feed, UtcTime date) const {
   EndWarning warning;
   if (!table()) return warning;
-  const auto is_ending = [&, date](const Period& period) {
-    // A right that is shorter than the warning would be warned of from its start.
-    if (period.until - period.from <= kWarningTime) return false;
-    for (const UtcTime turn : {period.until - kWarningTime, period.until}) {
-      if (turn <= date) warning.holds.from = std::max(warning.holds.from, turn);
-      if (turn > date) warning.holds.until = std::min(warning.holds.until, turn);
-    }
-    return date < period.until && period.until <= date + kWarningTime;
-  };
   for (const Rights::Match* match : matches_on(feed)) {
-    if (!is_ending(match->period) ||
+    if (!is_ending(match->period, date, warning.holds) ||
         std::ranges::count(table()->match_grants, match->name, &Rights::MatchGrant::match) == 0) {
       continue;
     }
@@ -161,19 +173,16 @@ Decisions::EndWarning Decisions::warning_of_end(const std::string& feed, UtcTime
         match->name, date_text(match->period.until));
     return warning;
   }
-  std::map<std::string, std::vector<NodeId>> edges_by_holder;
+  EdgesByHolder edges;
   for (const Rights::Grant& held : table()->grants) {
-    if ((held.feed != feed && held.feed != kEvery) || !is_ending(held.period)) continue;
-    if (edges_by_holder.empty()) {
-      for (const auto& [edge, holders] : table()->holders_by_edge()) {
-        for (const std::string& holder : holders) edges_by_holder[holder].push_back(node_id(edge));
-      }
-    }
+    if ((held.feed != feed && held.feed != kEvery) || !is_ending(held.period, date, warning.holds))
+      continue;
+    if (edges.empty()) edges = edges_by_holder(*table());
     const auto goes_dark = [&](NodeId edge) {
       return !rights().allows(edge, feed, held.period.until);
     };
     for (const std::string& holder : held.holders) {
-      if (std::ranges::none_of(edges_by_holder[holder], goes_dark)) continue;
+      if (std::ranges::none_of(edges[holder], goes_dark)) continue;
       warning.text =
           fmt::format("the right of {}{} ends at {}: for longer, run `lockstep grant`", holder,
                       held.holders.size() > 1 ? " and others" : "", date_text(held.period.until));

@@ -72,8 +72,11 @@ void LogExchange::take_entries(LocalTime now, NodeId from, ByteView body) {
   if (letter.entries.empty()) return;
   SignedEntry& last = letter.entries.back();
   SignedEntry unfinished = letter.left_out > 0 ? last : SignedEntry{};
-  if (const auto& voted_for = voter_.accepted(); voted_for && voted_for->header == last.header)
+  if (const auto& voted_for = voter_.accepted(); voted_for && voted_for->header == last.header) {
     last.change = voted_for->change;
+  } else if (letter.left_out > 0) {
+    letter.entries.pop_back();
+  }
   take_(now, std::move(letter.entries),
         [this, from, unfinished, length = letter.left_out, before = log_.position()](LocalTime at) {
           if (length > 0) fetch_change(at, from, unfinished, length);

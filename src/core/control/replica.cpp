@@ -54,15 +54,6 @@ bool is_just_begun(const DecisionLog& log, std::uint64_t own) {
          log.first_with_keepers().decisions + own == log.position().decisions;
 }
 
-/// As many of them as fit, and at least one.
-std::span<const SignedEntry> first_page(std::span<const SignedEntry> entries) {
-  size_t bytes = 0;
-  const auto is_beyond = [&](const SignedEntry& entry) {
-    return std::exchange(bytes, bytes + entry.header.size() + entry.change.size()) > kPageBytes;
-  };
-  return {entries.begin(), std::ranges::find_if(entries, is_beyond)};
-}
-
 /// A control, or a match's new end, that the source with the key `own` is to sign.
 Change change_for(const DeskRequest& request, const FactMap& facts, const Credentials& own,
                   UtcTime date) {
@@ -381,7 +372,8 @@ Coordinator::Draft Replica::draft_for(LocalTime now, const DeskRequest& request)
 DeskAnswer Replica::answer_with_log(LocalTime now, const DeskRequest& request) const {
   std::span<const SignedEntry> lacking = log_.entries_after(request.have);
   // A part of another branch would not replace the command's own.
-  if (request.takes_pages && log_.contains(request.have)) lacking = first_page(lacking);
+  if (request.takes_pages && log_.contains(request.have))
+    lacking = first_entries(lacking, kPageBytes);
   DeskAnswer answer{.outcome = {Outcome::Kind::kDone},
                     .date = around_.date(now),
                     .entries = {lacking.begin(), lacking.end()},

@@ -19,6 +19,13 @@ size_t size_of(const SignedEntry& entry) { return entry.header.size() + entry.ch
 
 }  // namespace
 
+std::span<const SignedEntry> first_entries(std::span<const SignedEntry> entries, size_t bytes) {
+  size_t count = 0;
+  for (size_t before = 0; count < entries.size() && before < bytes; ++count)
+    before += size_of(entries[count]);
+  return entries.first(count);
+}
+
 bool DecisionLog::contains(const Position& position) const {
   return position.index == 0 || (position.index <= entries_.size() &&
                                  entries_[position.index - 1].hash() == position.hash);

@@ -185,4 +185,7 @@ class DecisionLog {
   mutable std::shared_ptr<const Sound> sound_;
 };
 
+/// Those that begin within the first so many bytes.
+std::span<const SignedEntry> first_entries(std::span<const SignedEntry> entries, size_t bytes);
+
 }  // namespace lockstep
