@@ -42,8 +42,8 @@ TEST_F(WorkAside, NoEntryIsCheckedOrTakenInATurn) {
   ASSERT_EQ(run(source, granting_to("rome")).kind, kDone);
   network.run_for(5s);
   EXPECT_FALSE(south.allows("rome"));
-  for (size_t next = 0; next < held.size(); ++next) {
-    std::exchange(held[next], nullptr)();
+  while (!held.empty()) {
+    std::exchange(held, {}).front()();
     south.control.finish_work(network.now);
   }
   EXPECT_TRUE(south.allows("rome"));

@@ -329,6 +329,13 @@ bool Coordinator::propose(LocalTime now) {
   return ask_voters(now);
 }
 
+bool Coordinator::has_sound_entry(NodeId from, const VoteAnswer& promise) {
+  if (!promise.entry || promise.entry->hash() != promise.box.accepted->value) return false;
+  const Later<Examiner::Finding> finding = examiner_.examine(*promise.entry);
+  if (!*finding) round_->unexamined[from] = promise;
+  return *finding && (*finding)->fault.empty();
+}
+
 void Coordinator::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
   if (!round_ || jobs_.empty()) return;
   Round& round = *round_;
@@ -356,12 +363,7 @@ void Coordinator::handle_answer(LocalTime now, NodeId from, VoteAnswer answer) {
       (accepted && !is_vote_by(answer.voting_key, *accepted, answer.vote))) {
     return;
   }
-  if (accepted && !question.entry) {
-    if (!answer.entry || answer.entry->hash() != accepted->value) return;
-    const Later<Examiner::Finding> finding = examiner_.examine(*answer.entry);
-    if (!*finding) round.unexamined[from] = std::move(answer);
-    if (!*finding || !(*finding)->fault.empty()) return;
-  }
+  if (accepted && !question.entry && !has_sound_entry(from, answer)) return;
   if (question.entry ? accepted != round.proposer.proposal()
                      : answer.box.promised != question.ballot)
     return;

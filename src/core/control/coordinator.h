@@ -168,6 +168,8 @@ class Coordinator {
   std::optional<SignedEntry> draft_bootstrap(LocalTime now);
   /// Nothing while it waits for the draft, or if the job wants no entry. Throws RefusedChange.
   std::optional<SignedEntry> draft_job(LocalTime now);
+  /// For a promise that tells of a vote. If that is not known yet, the promise is kept until it is.
+  bool has_sound_entry(NodeId from, const VoteAnswer& promise);
   void commit(LocalTime now);
   void ask_source_to_bootstrap(LocalTime now);
   void review_storing(LocalTime now, bool is_log_stored);

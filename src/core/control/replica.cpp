@@ -592,17 +592,19 @@ void Replica::review(LocalTime now, const Peer& peer) {
   if (!is_revising()) exchange_.review(now, peer);
 }
 
+void Replica::put_letter_off(NodeId from, Letter kind, Bytes body) {
+  const std::pair key(from, kind);
+  if (!waiting_letters_.insert_or_assign(key, std::move(body)).second) return;
+  waiting_.emplace_back([this, key](LocalTime at) {
+    Bytes letter = std::move(waiting_letters_.extract(key).mapped());
+    if (const Peer* peer = around_.links.find(key.first))
+      handle_letter(at, *peer, key.second, std::move(letter));
+  });
+}
+
 void Replica::handle_letter(LocalTime now, const Peer& from, Letter kind, Bytes body) {
-  if (is_revising() && kind != Letter::kAskView) {
-    const std::pair key(from.id, kind);
-    if (!waiting_letters_.insert_or_assign(key, std::move(body)).second) return;
-    waiting_.emplace_back([this, key](LocalTime at) {
-      Bytes letter = std::move(waiting_letters_.extract(key).mapped());
-      if (const Peer* peer = around_.links.find(key.first))
-        handle_letter(at, *peer, key.second, std::move(letter));
-    });
-    return;
-  }
+  if (is_revising() && kind != Letter::kAskView)
+    return put_letter_off(from.id, kind, std::move(body));
   const bool is_from_server = from.role() != Role::kEdge;
   if (kind == Letter::kSealedLog) {
     take(now, copies_.open(from.id, body), {});

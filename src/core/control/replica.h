@@ -80,6 +80,7 @@ class Replica {
   void revise(LocalTime now, Revision::News news, Step then);
   void take(LocalTime now, std::vector<SignedEntry> entries, Step then);
   void take_up(LocalTime now, Revision next);
+  void put_letter_off(NodeId from, Letter kind, Bytes body);
   /// Goes on with what has waited for a revision.
   void resume(LocalTime now);
   void propose_file(LocalTime now);

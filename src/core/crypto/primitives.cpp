@@ -1,5 +1,6 @@
 #include "core/crypto/primitives.h"
 
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <sodium.h>
 
@@ -12,6 +13,8 @@ namespace {
 
 /// libsodium wants this before any other call, wherever in the program. Only a mutex could fail.
 [[maybe_unused]] const int kSodiumStarted = sodium_init();
+/// Nothing waits for a helper thread at the end, so one may still be hashing as the program exits.
+[[maybe_unused]] const int kOpenSslStays = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
 }  // namespace
 
