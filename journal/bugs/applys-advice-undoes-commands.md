@@ -9,3 +9,5 @@ Found by an independent check of rights.
 **Fix.** One refusal lists all reasons. The folder keeps them in `NAME.refused`, and a `--force` that would undo more is refused again.
 
 **Test.** `rights/applys-advice-drops-the-days-rights`, `rights/other-desks-plan-hides-undone-withdrawal` and `Objections`.
+
+**Then.** A check of that fix found that one caller of the API cleared another's refusal. Each token now has its own (`sales/other-callers-plan-lets-force-undo-more`).

@@ -92,9 +92,9 @@ Tournament Tournament::under(const Plan& next, bool keeps_commands, Minute now) 
     if (holder_stays && !next.feeds_of(sale).empty()) later.sales.insert(sale);
   }
   later.ends = ends_kept_in(later, now);
-  for (const auto& [right, language] : keeps_commands ? languages : later.languages) {
+  for (const auto& [right, language] : languages) {
     const auto& [taker, feed] = right;
-    if (is_sold(next, later.sales, taker, feed) && !is_sold(next, next.sales, taker, feed))
+    if (next.sites.contains(taker) && !is_sold(next, next.sales, taker, feed))
       later.languages[right] = language;
   }
   for (const Sale& sale : next.sales) {

@@ -108,10 +108,11 @@ class Set : public test::MemberSet, public ServerDesk {
   }
 
   /// Nothing if the plan has a mistake.
-  static std::optional<Rights> read(const Plan& plan) {
+  [[nodiscard]] std::optional<Rights> read(const Plan& plan) const {
     try {
       Document document("no-folder/cup.toml", text_of(plan));
-      return table_in(facts_of(table_to_sign(read_plan(document, {.seal = SecretSeed{}}))));
+      return table_in(
+          facts_of(table_to_sign(read_plan(document, table_in(log().facts()).value_or(Rights{})))));
     } catch (const std::runtime_error&) {
       return std::nullopt;
     }
@@ -154,9 +155,9 @@ class RandomTournaments : public testing::TestWithParam<int> {
     for (int count = 0; count < 6; ++count) {
       Plan more = plan;
       more.sales.insert(any_sale(plan));
-      if (Set::read(more)) plan = more;
+      if (set_.read(more)) plan = more;
     }
-    const Rights table = Set::read(plan).value();
+    const Rights table = set_.read(plan).value();
     set_.apply(table, table, desks_[0].file, date_of(now_));
     model_ = model_.under(plan, false, now_);
     desks_[0].plan = plan;
@@ -414,7 +415,7 @@ class RandomTournaments : public testing::TestWithParam<int> {
   void apply(Desk& desk) {
     Plan next = random_.chance(0.7) ? model_.plan : desk.plan;
     for (auto edits = random_.below(3); edits > 0; --edits) edit(next);
-    const std::optional<Rights> planned = Set::read(next);
+    const std::optional<Rights> planned = set_.read(next);
     if (!planned || !shows_identities(next)) return;
     const Overlay overlay = lay_over(*planned, set_.log(), desk.file, date_of(now_)).value();
     check_objections(overlay, desk, model_.under(next, true, now_));

@@ -142,8 +142,12 @@ HttpResponse apply_in_turn(const ApiCall& call) {
   const std::string text = call.text("plan");
   if (!call.flag("check")) sent_plan(call).give_up();
   const fs::path file = text.empty() ? settings.plan : write_draft(call, text);
-  Words words{"apply", file, "--json", "--key=" + settings.key.string(),
-              fmt::format("--remark={}{}", kTokenRemark, call.token.name)};
+  Words words{"apply",
+              file,
+              "--json",
+              "--key=" + settings.key.string(),
+              fmt::format("--remark={}{}", kTokenRemark, call.token.name),
+              "--caller=" + call.token.name};
   for (const char* flag : {"check", "force"}) {
     if (call.flag(flag)) words.push_back(fmt::format("--{}", flag));
   }

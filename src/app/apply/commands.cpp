@@ -51,6 +51,8 @@ struct Arguments {
   fs::path key;
   std::vector<std::string> via;
   std::string remark;
+  /// The API's callers share a folder, and each must be held to its own refusal.
+  std::string caller;
   bool check = false;
   bool force = false;
   bool keep_grants = false;
@@ -101,13 +103,14 @@ class Application {
     visit_.mind_key(key_file_for(given, layout_, document.folder()), admitted_.authority);
     visit_.mind_signer(signer_);
     read_running_table();
-    // The secrets are the set's, and a folder that does not know one would draw its own.
+    // The secrets are the set's, and a folder that does not know one would draw its own. So are the
+    // selections of rights that have left the plan.
     if ((running_.seal && running_.seal != plan_.seal) ||
-        running_.taker_secrets != plan_.taker_secrets) {
+        running_.taker_secrets != plan_.taker_secrets ||
+        (!running_.selections.empty() && running_.selections != wanted_.selections)) {
       const UtcTime own = admitted_.rights.read().value_or(FiledTable{}).stamp.serial;
       plan_ = read_plan(document, running_, facts_.contains(fact::seen(own)));
-      wanted_.seal = plan_.seal;
-      wanted_.taker_secrets = plan_.taker_secrets;
+      wanted_ = table_in(facts_of(table_to_sign(plan_))).value();
     }
     lay_over_plan();
     for (const PlannedHost& host : plan.hosts) visit_.allow_for_renaming(host.name);
@@ -180,7 +183,11 @@ class Application {
     return Admissions::file_beside(layout_.admitting_key);
   }
 
-  [[nodiscard]] fs::path refusal_file() const { return list_file().replace_extension(".refused"); }
+  [[nodiscard]] fs::path refusal_file() const {
+    const std::string own =
+        given_.caller.empty() ? "" : fmt::format(".{:x}", stable_hash(given_.caller));
+    return list_file().replace_extension(own + ".refused");
+  }
 
   [[nodiscard]] Admissions load_admitted() const {
     const std::optional<Admissions> list = Admissions::load(list_file());
@@ -804,6 +811,7 @@ void add_apply_command(CLI::App& app) {
                     "With --force, keep what `grant` and `withdraw` have laid over the plan");
   command->add_flag("--json", given->json, "Print JSON");
   command->add_option("--remark", given->remark, "For its entry in the log");
+  command->add_option("--caller", given->caller)->group("");
   command->add_option("--key", given->key,
                       "An operator's key, if not the admitting key or the one beside the plan");
   command->add_option("--via", given->via, "A running source or relay that the plan does not list")

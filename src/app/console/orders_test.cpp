@@ -456,6 +456,7 @@ TEST_F(OverThePlan, ARenamedMatchKeepsItsGrantsItsWithdrawalsAndItsEnd) {
   move_end("final", 30min, {});
   plan.matches.front().name = plan.match_grants.front().match = "last";
   EXPECT_EQ(apply(), "  last is granted to oslo\n  last is withdrawn from rome\n");
+  EXPECT_TRUE(has("oslo") && !has("rome"));
   EXPECT_EQ(matches_in_force(client.log().facts()).at(0).period.until, kKickOff + 150min);
 }
 
@@ -527,6 +528,14 @@ TEST_F(AtAHub, ItHasARightForAsLongAsOneOfItsTakersHas) {
   EXPECT_FALSE(has("oslo"));
 }
 
+TEST_F(AtAHub, APlanThatSellsATakerWhatWasWithdrawnFromItIsNoticed) {
+  plan.grant("studio", "oslo", {});
+  apply();
+  edit(owner, withdraw_rights, {"studio", {"oslo"}});
+  plan.grant("studio", "tv2", {});
+  EXPECT_THAT(overlay().undone, HasSubstr("withdrawn from oslo"));
+}
+
 TEST_F(AtAHub, ItLosesWhatItHadForAThiefsTaker) {
   edit(thief, grant_rights, {"final", {"tv2", "rai"}});
   edit(owner, grant_rights, {"final", {"rai"}});
@@ -539,6 +548,9 @@ TEST_F(AtAHub, ATakerThatJoinsAGroupGetsOnlyItsLanguage) {
   plan.selections["english"] = {{"cup", 0, {"eng"}}};
   apply();
   edit(owner, define_group, {"english", {"tv2"}});
+  EXPECT_THAT(selection_of(selections_by_taker(client.log().facts()), "tv2@oslo", "cup").audio,
+              ElementsAre("eng"));
+  edit(owner, define_group, {.name = "english", .members = {"tv2"}, .removes = true});
   EXPECT_THAT(selection_of(selections_by_taker(client.log().facts()), "tv2@oslo", "cup").audio,
               ElementsAre("eng"));
 }

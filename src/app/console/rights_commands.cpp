@@ -75,7 +75,10 @@ void edit_rights(const RightsArguments& given) {
   order.period = period_of(given);
   order.date = utc_now();
   order.note = [](const std::string& lines) { fmt::print("{}", lines); };
-  const RightsEdit edit = std::bind_front(Editor, order);
+  const RightsEdit edit = [&order](Rights& table) {
+    mind_unserved_takers(order, table);
+    return Editor(order, table);
+  };
   const Signer signer = load_signer(given.admitting_key);
   const Rights rights = names_a_node(given.target) ? edit_running(given, signer, Editor, order)
                                                    : edit_file(given, signer, edit);

@@ -259,6 +259,17 @@ void mind_selections(const RightsOrder& given, const Rights& before, const Right
                        fmt::to_string(fmt::join(lines, "")));
 }
 
+/// A taker that leaves a group keeps its selections, since its other rights have had them too.
+void keep_selections(const Rights& before, Rights& after) {
+  const TakersSelections has = selections_by_taker(after);
+  for (const auto& [taker, selections] : selections_by_taker(before)) {
+    for (const Rights::Selection& one : selections) {
+      if (selection_of(has, taker, one.feed) == Rights::Selection{one.feed})
+        after.selections[std::string(site_of_taker(taker))].push_back(one);
+    }
+  }
+}
+
 /// Refuses if any edge but those of `members` would gain or lose.
 void mind_other_edges(const RightsOrder& given, const Rights& before, const Rights& after) {
   std::set<std::string> named;
@@ -330,7 +341,7 @@ std::string define_group(const RightsOrder& given, Rights& rights) {
           fmt::format("nothing was changed, since {} is not in {}", member, given.name));
     }
   }
-  if (!given.removes) mind_selections(given, before, rights);
+  given.removes ? keep_selections(before, rights) : mind_selections(given, before, rights);
   mind_other_edges(given, before, rights);
   return fmt::format("the group {} {} {}", given.name, given.removes ? "no longer has" : "has",
                      fmt::join(given.members, ", "));

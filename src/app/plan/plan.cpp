@@ -163,6 +163,8 @@ class PlanReader {
       plan_.rights = read_rights(*setting, plan_);
       for (const Setting& right : setting->items()) takers_.read_selection(right, plan_);
     }
+    takers_.keep_selections(running, plan_);
+    takers_.keep_selections(last, plan_);
     PlanTakers::grant_to_hubs(plan_);
     const RightsIndex rights(plan_.rights.value_or(Rights::open_to_all()));
     for (size_t host = 0; host < plan_.hosts.size(); ++host) choose_feeds(host, rights);

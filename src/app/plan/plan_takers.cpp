@@ -30,13 +30,11 @@ std::string objection_to_name(const std::string& name, const Plan& plan) {
   return is_taken ? "a host or its site has this name; rename one of them" : "";
 }
 
-/// No match will ever put such a feed on its channel.
-std::string first_feed_for(const std::string& taker, const PlannedHost& hub, const Plan& plan,
+/// A right to a feed, unlike one to a match, has no kick-off to put it on the channel.
+std::string first_feed_for(const std::string& taker, const PlannedHost& hub,
                            const RightsIndex& rights) {
   const auto first = std::ranges::find_if(hub.feeds, [&](const std::string& feed) {
-    const auto is_on_it = [&](const Rights::Match& match) { return contains(match.feeds, feed); };
-    return rights.allows(node_id(taker_name(taker, hub.name)), feed, std::nullopt) &&
-           std::ranges::none_of(plan.matches, is_on_it);
+    return !rights.grants_of_feed(node_id(taker_name(taker, hub.name)), feed).empty();
   });
   return first != hub.feeds.end() ? *first : "";
 }
@@ -181,6 +179,18 @@ void PlanTakers::read(const Setting& tables, Plan& plan) {
   }
 }
 
+void PlanTakers::keep_selections(const Rights& former, Plan& plan) {
+  for (const auto& [host, selections] : selections_by_taker(former)) {
+    const auto table = tables_.find(std::string(site_of_taker(host)));
+    if (!plan.rights || table == tables_.end()) continue;
+    for (const Rights::Selection& one : selections) {
+      if (contains(plan.feeds, one.feed) && !table->second.selections.contains(one.feed) &&
+          table->second.kept.emplace(one.feed, one).second)
+        plan.rights->selections[table->first].push_back(one);
+    }
+  }
+}
+
 void PlanTakers::grant_to_hubs(Plan& plan) {
   if (!plan.rights || plan.takers.empty()) return;
   const auto names = std::views::keys(plan.takers);
@@ -221,9 +231,17 @@ void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
       if (!text.empty()) draft.set({"takers", name, key}, toml::value(text), table.line);
     };
     set("passphrase", passphrase_for(plan, name));
-    set("first_feed", first_feed_for(name, hub, plan, rights));
+    set("first_feed", first_feed_for(name, hub, rights));
     for (const Setting& setting : table.settings)
       draft.set({"takers", name, std::string(setting.key())}, setting.node());
+    for (const auto& [feed, kept] : table.kept) {
+      toml::array audio;
+      audio.insert(audio.end(), kept.audio.begin(), kept.audio.end());
+      if (!audio.empty()) draft.set({"takers", name, "feeds", feed, "audio"}, audio, table.line);
+      if (kept.program != 0)
+        draft.set({"takers", name, "feeds", feed, "program"},
+                  toml::value<std::int64_t>(kept.program), table.line);
+    }
     for (const auto& [feed, selection] : table.selections) {
       for (const Setting& setting : selection)
         draft.set({"takers", name, "feeds", feed, std::string(setting.key())}, setting.node());

@@ -15,6 +15,9 @@ class PlanTakers {
   static void give_secrets(Plan& plan, const Rights& running, const Rights& last);
   /// Notes the `program` and `audio` of one of the [[rights]], which `plan` has.
   void read_selection(const Setting& right, Plan& plan);
+  /// After all rights: a taker keeps its selection of a feed to which the plan no longer gives it
+  /// one, for what commands grant it. The first call counts most.
+  void keep_selections(const Rights& former, Plan& plan);
   /// A hub can pass on only what it has, so it gets each right that one of its takers gets.
   static void grant_to_hubs(Plan& plan);
   /// Writes a hub's [takers] into its file.
@@ -30,6 +33,8 @@ class PlanTakers {
     std::vector<Setting> settings;
     /// By feed: the `program` and `audio` that its rights state.
     std::map<std::string, std::vector<Setting>> selections;
+    /// Likewise, from rights that have left the plan.
+    std::map<std::string, Rights::Selection> kept;
   };
 
   static void select(Table& table, const std::string& feed, const std::vector<Setting>& selection,

@@ -24,10 +24,8 @@ void HubTakers::set(const std::vector<HubTaker>& takers) {
   for (const HubTaker& settings : takers) {
     const std::string& name = settings.name();
     Taker& was = former[name];
-    const bool is_same = was.settings.first_feed == settings.first_feed;
-    takers_[name] = {.settings = settings,
-                     .feeds = std::move(was.feeds),
-                     .first_feed = is_same ? was.first_feed : settings.first_feed};
+    takers_[name] = {
+        .settings = settings, .feeds = std::move(was.feeds), .first_feed = was.first_feed};
     former.erase(name);
     left_at_.erase(name);
     if (!channels_.contains(name)) channels_[name] = std::make_shared<ChannelOutputs>(log_, name);
@@ -77,22 +75,21 @@ std::shared_ptr<const SelectionsBySite> HubTakers::selections_of(
   return known = std::make_shared<const SelectionsBySite>(std::move(all));
 }
 
-// The file knows only the plan's rights, and a command may have given the taker others.
+// The file knows only the plan's rights, and a command may have given the taker others. Every hub
+// must come to the same feed, so nothing but the rights and the date has a say while it has any.
 void HubTakers::choose_first_feed(Taker& taker, NodeId id, const Decisions& decisions,
                                   std::span<const std::string> feeds,
                                   const std::map<std::string, UtcTime>& dates) {
   const auto has_it = [&](const std::string& feed) {
     if (!taker.feeds.contains(feed)) return false;
-    const UtcTime date = dates.at(feed);
-    return decisions.rights().allows_some(id, feed, {date - kReviewEvery, date + kReviewEvery});
-  };
-  const auto suits = [&](const std::string& feed) {
-    return has_it(feed) && decisions.matches_on(feed).empty();
+    const Period now{dates.at(feed) - kReviewEvery, dates.at(feed) + kReviewEvery};
+    return std::ranges::any_of(decisions.rights().grants_of_feed(id, feed),
+                               [&](const Period& held) { return held.overlaps(now); });
   };
   std::string chosen = taker.settings.first_feed;
   if (!has_it(chosen)) {
-    const auto other = std::ranges::find_if(feeds, suits);
-    chosen = has_it(taker.first_feed) || other == feeds.end() ? taker.first_feed : *other;
+    if (const auto other = std::ranges::find_if(feeds, has_it); other != feeds.end())
+      chosen = *other;
   }
   if (std::exchange(taker.first_feed, chosen) != chosen) taker.scheduled.ask_again();
 }

@@ -39,11 +39,6 @@ Comparison::Comparison(Rights running, Rights next, const HeldRights& carried, U
       next_(std::move(next)),
       date_(date),
       knows_selections_(has_hubs_groups(running_)) {
-  // What is withdrawn from a hub is its own right. Only in 0.5.0 did that stop its takers too.
-  if (has_hubs_groups(running_) || hub_takers_in(running_).empty()) {
-    running_ = without_hubs_groups(std::move(running_));
-    next_ = without_hubs_groups(std::move(next_));
-  }
   had_ = RightsIndex(running_);
   followed_ = RightsIndex(at_next_times(running_, next_, carried));
   has_ = RightsIndex(next_);

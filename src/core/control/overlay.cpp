@@ -162,6 +162,7 @@ class Merger {
   Merger(const Rights& plan, const FactMap& running, const FactMap& last,
          IsAskedFor is_asked_for = {})
       : plan_(plan),
+        last_(last),
         planned_(facts_of(plan)),
         running_(table_in(running).value()),
         matches_(matches_in_force(running)),
@@ -197,7 +198,6 @@ class Merger {
       }
     }
     add_granted(table);
-    add_selections(table);
     return table_in(facts_of(table)).value();
   }
 
@@ -209,13 +209,17 @@ class Merger {
     if (withdrawn.empty() && granted_.empty()) return describe_replaced_matches(next, date);
     Rights running = running_;
     running.matches = matches_;
-    const Comparison comparison(std::move(running), next, still_granted_, date);
+    const Comparison comparison(running, next, still_granted_, date);
+    // What a hub has for its takers must not hide that its own right returns.
+    std::optional<Comparison> of_own;
+    if (has_hubs_groups(running))
+      of_own.emplace(without_hubs_groups(running), without_hubs_groups(next), still_granted_, date);
     std::erase_if(withdrawn, [&](HeldRight right) {
       // A slot that the plan no longer states may have moved to any other time.
       if (withdrawn_.contains(right) && !still_withdrawn_.contains(right) &&
           right.feed.period.until > date)
         right.feed.period = {};
-      return !comparison.gives_back(right);
+      return !comparison.gives_back(right) && !(of_own && of_own->gives_back(right));
     });
     HeldRights moved = withdrawn;
     std::erase_if(moved, [this](const HeldRight& right) {
@@ -227,7 +231,8 @@ class Merger {
                     "given again by the plan, though it was withdrawn from") +
            describe(moved, "moved by the plan into another right, though it was withdrawn from") +
            comparison.describe_taken_away(orphaned_) + comparison.describe_untaken(granted_) +
-           comparison.describe_reselected(granted_) + describe_replaced_matches(next, date);
+           comparison.describe_reselected(granted_) + describe_unseen_selections() +
+           describe_replaced_matches(next, date);
   }
 
  private:
@@ -253,23 +258,31 @@ class Merger {
     return lines;
   }
 
-  /// A grant keeps its selection when the right that stated that leaves the plan.
-  void add_selections(Rights& table) const {
-    if (running_.selections.empty()) return;
-    const TakersSelections before = selections_by_taker(running_);
+  /// A table of 0.5.0 does not show the selections that are in its hubs' files.
+  [[nodiscard]] std::string describe_unseen_selections() const {
+    const std::set<std::string> takers = hub_takers_in(running_);
+    if (takers.empty() || has_hubs_groups(running_)) return {};
+    HeldRights unknown;
     const RightsIndex by_plan(plan_);
-    const RightsIndex by_table(table);
-    for (const Rights::Host& host : table.hosts) {
-      const std::string site(site_of_taker(host.name));
-      const auto twin = before.lower_bound(taker_name(site, ""));
-      if (site.empty() || twin == before.end() || site_of_taker(twin->first) != site) continue;
-      for (const Rights::Selection& one : twin->second) {
-        const NodeId id = node_id(host.name);
-        if (one.feed != kEvery && by_table.allows(id, one.feed, std::nullopt) &&
-            !by_plan.allows(id, one.feed, std::nullopt))
-          table.selections[site].push_back(one);
+    Rights last = table_in(last_).value();
+    last.matches = matches_;
+    const RightsIndex by_last(last);
+    for (const HeldRight& right : still_granted_) {
+      const Rights::Match* match = plan_.find_match(right.match);
+      for (const std::string& edge : running_.edges_of(right.holder)) {
+        const auto is_unstated = [&](const std::string& feed) {
+          return by_last.allows(node_id(edge), feed, std::nullopt) &&
+                 !by_plan.allows(node_id(edge), feed, std::nullopt);
+        };
+        if (takers.contains(std::string(site_of_taker(edge))) &&
+            std::ranges::any_of(match != nullptr ? match->feeds : std::vector{right.feed.name},
+                                is_unstated))
+          unknown.insert(right);
       }
     }
+    return describe(unknown,
+                    "left without its program and audio, unless the last plan is first applied "
+                    "again as it is, for");
   }
 
   /// A name that has left must not pass its rights on to the next that bears it.
@@ -323,6 +336,7 @@ class Merger {
   }
 
   const Rights& plan_;
+  FactMap last_;
   FactMap planned_;
   Rights running_;
   /// The running matches, with the ends that are in force.
