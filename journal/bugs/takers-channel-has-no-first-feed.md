@@ -6,8 +6,8 @@ Found by an independent check of hubs and one of rights.
 
 **Cause.** The default went by the whole plan's matches, and by its rights alone.
 
-**Fix.** It is the first to which the taker has a right as a feed, and the hub chooses again if the taker lacks that one. So a standing feed now also plays before a taker's first match.
+**Fix.** It is the first feed that the taker has with no end, or that has no matches, and the hub chooses again if the taker lacks that one. So a standing feed now also plays before a taker's first match.
 
-**Tried first.** Only feeds without matches, and staying with the feed that was on. A check of that found that booking tomorrow's match darkened the channel, and that a restarted hub chose another feed than its twin. The price of having no memory is that the grant of an earlier feed changes the channel.
+**Tried first.** Only feeds without matches, and staying with the feed that was on. A check of that found that booking tomorrow's match darkened the channel, and that a restarted hub chose another feed than its twin. Any right to a feed was too wide: `takers/one-address` then billed six frames of a slot as missed. The price of having no memory is that the grant of an earlier feed changes the channel.
 
 **Test.** `hubs/first-match-darkens-other-takers-channel`, `rights/granted-takers-channel-stays-dark`, `sales/booked-match-darkens-standing-takers-channel` and `sales/upgraded-hub-changes-takers-channel`.

@@ -30,11 +30,12 @@ std::string objection_to_name(const std::string& name, const Plan& plan) {
   return is_taken ? "a host or its site has this name; rename one of them" : "";
 }
 
-/// A right to a feed, unlike one to a match, has no kick-off to put it on the channel.
-std::string first_feed_for(const std::string& taker, const PlannedHost& hub,
+std::string first_feed_for(const std::string& taker, const PlannedHost& hub, const Plan& plan,
                            const RightsIndex& rights) {
   const auto first = std::ranges::find_if(hub.feeds, [&](const std::string& feed) {
-    return !rights.grants_of_feed(node_id(taker_name(taker, hub.name)), feed).empty();
+    const auto is_on_it = [&](const Rights::Match& match) { return contains(match.feeds, feed); };
+    return suits_as_first_feed(rights, node_id(taker_name(taker, hub.name)), feed,
+                               std::ranges::any_of(plan.matches, is_on_it));
   });
   return first != hub.feeds.end() ? *first : "";
 }
@@ -231,7 +232,7 @@ void PlanTakers::add_to(Draft& draft, const PlannedHost& hub, const Plan& plan,
       if (!text.empty()) draft.set({"takers", name, key}, toml::value(text), table.line);
     };
     set("passphrase", passphrase_for(plan, name));
-    set("first_feed", first_feed_for(name, hub, rights));
+    set("first_feed", first_feed_for(name, hub, plan, rights));
     for (const Setting& setting : table.settings)
       draft.set({"takers", name, std::string(setting.key())}, setting.node());
     for (const auto& [feed, kept] : table.kept) {

@@ -86,9 +86,13 @@ void HubTakers::choose_first_feed(Taker& taker, NodeId id, const Decisions& deci
     return std::ranges::any_of(decisions.rights().grants_of_feed(id, feed),
                                [&](const Period& held) { return held.overlaps(now); });
   };
+  const auto suits = [&](const std::string& feed) {
+    return has_it(feed) &&
+           suits_as_first_feed(decisions.rights(), id, feed, !decisions.matches_on(feed).empty());
+  };
   std::string chosen = taker.settings.first_feed;
   if (!has_it(chosen)) {
-    if (const auto other = std::ranges::find_if(feeds, has_it); other != feeds.end())
+    if (const auto other = std::ranges::find_if(feeds, suits); other != feeds.end())
       chosen = *other;
   }
   if (std::exchange(taker.first_feed, chosen) != chosen) taker.scheduled.ask_again();

@@ -71,6 +71,12 @@ Rights with_hubs_groups(Rights table, const std::set<std::string>& takers) {
   return table;
 }
 
+bool suits_as_first_feed(const RightsIndex& rights, NodeId taker, const std::string& feed,
+                         bool has_matches) {
+  return std::ranges::any_of(rights.grants_of_feed(taker, feed),
+                             [&](const Period& held) { return !has_matches || !held.has_end(); });
+}
+
 TakersSelections selections_by_taker(const Rights& table) {
   // Grants stand in for the selections, so that all their holders are looked up in one pass.
   Rights holding{.sites = table.sites, .groups = table.groups};

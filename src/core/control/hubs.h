@@ -24,6 +24,11 @@ Rights without_hubs_groups(Rights table);
 /// Gives each hub the rights of those of `takers` that it serves.
 Rights with_hubs_groups(Rights table, const std::set<std::string>& takers);
 
+/// Whether a channel carries the feed before any match or switch, if nothing else is said. A slot
+/// on a feed that `has_matches` is for a line-up, and a right to a match has its own kick-off.
+bool suits_as_first_feed(const RightsIndex& rights, NodeId taker, const std::string& feed,
+                         bool has_matches);
+
 /// By a taker's name at a hub. Each has one for a feed at most, and none is empty.
 using TakersSelections = std::map<std::string, std::vector<Rights::Selection>, std::less<>>;
 
