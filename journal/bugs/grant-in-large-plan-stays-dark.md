@@ -8,4 +8,4 @@ Found by an independent check of the operator's tools.
 
 **Fix.** `grant` refuses, and says to put the right into the plan. `apply` stops if a file would lose a granted feed. Sealing every feed into every file would let the grant work at once, but makes each plan's entry grow with feeds times edges.
 
-**Test.** `operator/grant-in-large-plan-stays-dark` and `OverThePlan.AGrantedFeedStaysInItsEdgesFile`.
+**Test.** `tests/cases/rights/grant-in-large-plan-stays-dark` and `OverThePlan.AGrantedFeedStaysInItsEdgesFile`.
