@@ -59,7 +59,7 @@ struct Watched {
     const std::vector<SiteReport> sites = report();
     ASSERT_EQ(sites.size(), decoders.size());
     for (size_t index = 0; index < sites.size(); ++index) {
-      const auto& [feed, name, account, hosts] = sites[index];
+      const auto& [feed, name, account, hosts, testimony, awaited] = sites[index];
       SCOPED_TRACE(name);
       EXPECT_EQ(account.frames_played, decoders.at(name).output);
       // It cannot see what it lacked after its last frame, which may be a group of pictures or two.
