@@ -28,11 +28,16 @@ The same wait lets a new sender's first frames be dated backwards.
 - **The line may rise whenever the least delay is near it.** At the end of a slow drain that put frames 5 ms late.
 - **An input that is behind for 4 s has useless stamps.** A faltering encoder is too, and two sources gave it up at different frames, 373 ms apart. It must also be falling further behind.
 - **A frame that would come before the last is of a backlog.** B-frames without a DTS do so by habit, and were skipped.
-- **A PCR can be counted on by packets.** Across a loss it lags by the loss, which now passed for a hold-up.
+- **A PCR can be counted on by packets.** Across a loss it lags by the loss, which now passed for a hold-up. Just after one it runs ahead, and drew the line with it (`splits` 107).
 
 ## Cost
 
 - Frames that an encoder itself makes later than the slack are now missed and logged. They used to play late.
 - A sender of lumps has its frames played evenly, so they leave up to 320 ms sooner after their arrival than before. On real processes with lumps of a third of a second, none of 960 was lost.
 - A new sender's first frames wait 100 ms, out of the time for repair. Those of an encoder that starts on UDP or RTP do not, since nothing has held them back.
+- In 80 `splits` worlds with any options, 4,107 of 362,756 owed frames were missed, against 4,150 of 363,614 before.
 - In 60 `hiccups` worlds, 1,146 of 349,312 owed frames were missed, against 8,306 of 352,110 before. The difference in what is owed is the frames that came too late.
+
+## Left
+
+A sender's first frames keep their arrivals if they are up to 20 ms behind, since they may be second fields. So a cut to a leg at the very end of its hold-up played one frame 15 ms late (`splits` 189).

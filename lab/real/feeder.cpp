@@ -13,8 +13,10 @@ namespace {
 constexpr size_t kPacketBytes = 188;
 constexpr Duration kLongestFlush = 5ms;
 constexpr Duration kLongestNap = 20ms;
-/// A source may smooth a real encoder's capture times to this much before their arrival.
+/// A source may take a real encoder's frames for so much earlier, beyond their lateness.
 constexpr Duration kRealEncoderSlack = 50ms;
+/// The frame rate of an encoder that seems later still may not be the scenario's.
+constexpr Duration kLatestRealFrame = 750ms;
 
 Command encoder_process(std::string command, const Address& to) {
   constexpr std::string_view kUrl = "{url}";
@@ -53,7 +55,7 @@ Feeder::Feeder(const World& world, const TrueClock& clock, Plan plan)
       clock_(clock),
       plan_(std::move(plan)),
       socket_(Address::v4(INADDR_LOOPBACK, 0)),
-      cutter_([this](const Sighting& frame) { plan_.on_frame(frame, slack_); }) {
+      cutter_([this](const Sighting& frame) { plan_.on_frame(frame, slack_of(frame)); }) {
   for (const auto& [source, address] : plan_.inputs) senders_.try_emplace(source, socket_);
   if (!plan_.command.empty()) {
     if (std::ranges::count(world.faults(), FaultKind::kStopEncoder, &Fault::kind) > 0) {
@@ -93,8 +95,17 @@ void Feeder::play_synthetic(const std::stop_token& stop) {
   }
 }
 
+Duration Feeder::slack_of(const Sighting& frame) {
+  if (!is_real_) return slack_;
+  // An encoder that has fallen behind its frame rate catches up. The extra hundredth is for drift.
+  const Duration period = from_seconds(1.01 / world_.feed_spec(world_.feed()).fps);
+  const TrueTime last = std::exchange(last_frame_at_, frame.first_byte).value_or(frame.first_byte);
+  slack_ = std::clamp<Duration>(slack_ + (frame.first_byte - last) - period, 0s, kLatestRealFrame);
+  return slack_ + kRealEncoderSlack;
+}
+
 void Feeder::pass_on_video(const std::stop_token& stop) {
-  slack_ = kRealEncoderSlack;
+  is_real_ = true;
   Bytes uncut;
   UdpReceiver receiver(socket_);
   Poller<UdpReceiver> poller;

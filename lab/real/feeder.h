@@ -36,6 +36,8 @@ class Feeder {
 
  private:
   void play_synthetic(const std::stop_token& stop);
+  /// How long before its sending a source may date the frame.
+  Duration slack_of(const Sighting& frame);
   void pass_on_video(const std::stop_token& stop);
   /// Returns false if stopped first.
   bool wait_until(TrueTime time, const std::stop_token& stop);
@@ -50,6 +52,8 @@ class Feeder {
   std::map<NodeIndex, UdpSender> senders_;
   FrameCutter cutter_;
   Duration slack_{};
+  bool is_real_ = false;
+  std::optional<TrueTime> last_frame_at_;
   std::optional<ChildProcess> process_;
   std::jthread thread_;
 };

@@ -169,6 +169,12 @@ TEST(Input, AStalledMachineOrASenderThatCatchesUpMovesNoFrame) {
   }
 }
 
+TEST(Input, ScrambledFieldsAfterALossDoNotPassForAHoldUp) {
+  const std::string world = with_options(random_world("splits", 107), any_options(107));
+  const Report report = simulate(World(parse_scenario(world, "fields", {"feed.mbps=1"})));
+  for (const Breach& breach : report.breaches) EXPECT_NE(breach.kind, "early") << breach.detail;
+}
+
 TEST(Input, AHoldUpThatTheLatencyHasRoomForCostsNoFrame) {
   for (const char* how : {"for_s=0.1", "for_s=0.7", "for_s=0.7, speed=1.5"}) {
     const Report report = simulate(World(load_scenario(

@@ -146,7 +146,7 @@ Duration CaptureClock::lateness(const Frame& frame) const {
   }
   // A timeline that is not known to fit shows only a hold-up.
   const Duration least = least_lateness(frame);
-  return least > kMostJitter ? least : 0s;
+  return least > kMostJitter || (!fit.settled() && habit_.has_been_behind()) ? least : 0s;
 }
 
 Duration CaptureClock::room() const { return std::max(slack_.value_or(0s), kMostJitter); }

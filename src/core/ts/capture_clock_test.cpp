@@ -119,6 +119,14 @@ TEST(CaptureClock, AHoldUpMovesNoFrameHoweverLongItLastsAndDrains) {
   }
 }
 
+TEST(CaptureClock, NorDoesOneJustAfterAnEncodersStart) {
+  TestClock test;
+  test.clock.restart(/*may_have_backlog=*/false);
+  play(test, 60, 0, catching_up(2, 80ms, 1e6));
+  for (int i = 0; i < 60; ++i)
+    EXPECT_NEAR(to_ms(test.dates.at(i).capture - due_at(i)), 0, 0.01) << i;
+}
+
 TEST(CaptureClock, NorDoRandomStallsAndBacklogsThatPause) {
   for (int seed = 1; seed <= 200; ++seed) {
     Random random(seed);

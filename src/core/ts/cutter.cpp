@@ -216,6 +216,10 @@ CaptureClock::Stamps Cutter::stamps(LocalTime arrived, size_t packets_after) con
   // Packets cannot count the time across a loss, which a pause may hide.
   if (loss_since_pcr_ && arrived > pcr_arrived_) stamps.pcr.reset();
   if (arrived - kLongestPcrStep > pcr_arrived_) stamps.pcr.reset();
+  // Nor does a step that holds one give their rate.
+  if (to_duration(pcr_clock_.step()) > kLongestPcrStep &&
+      pcr_clock_.at(position_) != pcr_clock_.last())
+    stamps.pcr.reset();
   const std::optional<Ticks> end =
       pcr_clock_.at(position_ + std::min(packets_after, kMostPacketsAfter));
   if (stamps.constant_rate && stamps.pcr && end) stamps.rest_of_datagram = *end - *stamps.pcr;

@@ -34,6 +34,7 @@ class LatenessHabit {
     lump_ = is_lump ? length : 0s;
   }
 
+  [[nodiscard]] bool has_been_behind() const { return spells_.front().peak > kMostJitter; }
   [[nodiscard]] Duration usual() const {
     const Duration recurring = spells_.back().began > last_arrival_ - kMemory
                                    ? std::ranges::max(spells_, {}, &Spell::peak).peak
