@@ -1,6 +1,6 @@
 #!/usr/bin/python3 -B
 """The RTP path of a scrambled feed stalls for 0.6 s, and later for 2 s, each time in mid-picture. It then delivers all that it held.
-Right outcome: as with a clear feed, at most the pictures that the stalls cut are lost, and they are logged. With `control` the feed is clear."""
+Right outcome: as with a clear feed, at most the pictures that the stalls cut or make overdue are lost, and they are logged. With `control` the feed is clear."""
 import hashlib, time
 
 from tests.rig.case import CONTROL, verdict
@@ -28,5 +28,6 @@ rig = Chain("rtp://127.0.0.1:5000")
 time.sleep(1)
 play([(stalled(t + at * 2e-7), data[at:at + DATAGRAM]) for t, data in feed for at in range(0, len(data), DATAGRAM)], rtp(udp()))
 result = rig.finish(feed, 3.5)
-verdict(rig.alive() and len(result.missing) <= min(4 + rig.excused(), rig.gaps()),
-        f"the decoder lacks {len(result.missing)} of {result.sent} pictures, though all reached the source; {rig.gaps()} are logged as gaps")
+overdue = sum(stalled(t) - t > 1.2 for t, _ in feed)
+verdict(rig.alive() and overdue <= len(result.missing) <= min(overdue + 4 + rig.excused(), rig.gaps()),
+        f"the decoder lacks {len(result.missing)} of {result.sent} pictures, of which {overdue} reached the source too late; {rig.gaps()} are logged as gaps")
