@@ -263,8 +263,8 @@ void InputLoans::look_for_lenders(LocalTime now) {
 }
 
 bool InputLoans::needs_all(LocalTime now, const Borrowing& loan) const {
-  // A sample costs one more round trip, which the output's wait must have room for.
-  if (!splicer_.has_only_paused() || 2 * (lender_->round_trip + kAskEvery) > splicer_.patience())
+  // The output's wait must have room for the sample, the loan and two rounds of its repair.
+  if (!splicer_.has_only_paused() || 4 * (lender_->round_trip + kAskEvery) > splicer_.patience())
     return true;
   const std::optional<LocalTime>& more = loan.lender_has_more_since;
   return more && (splicer_.has_own() || !loan.is_timed || splicer_.is_overdue(now, *more));
