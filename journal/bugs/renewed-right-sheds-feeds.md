@@ -8,4 +8,4 @@ Found by an independent check of the stated sizes.
 
 **Fix.** The warning comes with the dates for which it holds, and is kept until the table changes or those have passed. The sites are indexed once.
 
-**Test.** `EndWarning.SaysForWhichDatesItHolds` and `sizes/renewed-right-sheds-feeds`.
+**Test.** `EndWarning.*`, `EndWarnings.*` and `sizes/renewed-right-sheds-feeds`.

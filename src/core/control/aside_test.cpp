@@ -98,6 +98,26 @@ TEST_F(WorkAside, ADiskThatAnswersLateIsNotOverwrittenWhileItIsRead) {
   EXPECT_EQ(south.disk[1], disk[1]);
 }
 
+TEST(EndWarnings, AreWorkedOutOnlyWhenTheyMayHaveChanged) {
+  const UtcTime end = kTestDate + 10min;
+  const auto decisions = std::make_shared<const Decisions>(
+      Position{}, facts_of({.grants = {{"cup", {"oslo"}, {kTestDate, end}}}}));
+  Aside aside;
+  size_t runs = 0;
+  aside.set_runner([&](const std::function<void()>& work) {
+    ++runs;
+    work();
+  });
+  EndWarnings warnings(aside);
+  size_t warned = 0;
+  for (UtcTime date = kTestDate; date < end + 10min; date += 1s) {
+    warned += warnings.of(decisions, "cup", date) ? 1 : 0;
+    aside.finish({});
+  }
+  EXPECT_EQ(warned, 300);
+  EXPECT_EQ(runs, 3);
+}
+
 TEST_F(WorkAside, AStartWorksOutNoStoredEntryAgain) {
   ASSERT_EQ(ask(source, {.kind = DeskRequest::Kind::kFile, .file = file_that_grants_to("rome")})
                 .outcome.kind,
