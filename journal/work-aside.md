@@ -35,3 +35,23 @@ It is one more field, so 0.5.0 reads the file, and a file of 0.5.0 is checked on
 ## What it costs
 
 Work at normal priority waits for a processor that real-time threads fill. A change then comes later, where it used to cost frames.
+
+`plan-bench`, simulated at 10,000 sites, one run each on a busy machine. It now charges the work aside to the change, where before all work took no simulated time.
+
+| change | in force after, 0.5.0 | now | the median relay's feeds wait, 0.5.0 | now |
+| --- | --- | --- | --- | --- |
+| a grant | 2.0 s | 3.2 s | 300 ms | 16 ms |
+| a plan for 1,000 hosts | 4.5 s | 5.7 s | 350 ms | 19 ms |
+| a plan for every host | 12.8 s | 16.4 s | 200 ms | 15 ms |
+
+On real processes, with 10,000 sites and 1,000 matches in the plan, a grant, an `extend`, a refused reload and a forced file each cost a playing site no frame. A source's restart cost 21, and with an empty disk 29.
+
+## What went wrong
+
+At first the plan for 1,000 hosts took 10.3 s. Each of 49 servers' news of the long change went to the worker, and the change itself waited behind them. Such news now costs no work.
+
+## Left
+
+- **Each change still stores the whole log**, though on another thread: 1.7 s for a command with a file of 64 MB. Appending needs a second file, which 0.5.0 would not see after a host had gone back to it. It would then have lost confirmed entries.
+- A command with a key still checks the whole log: 11 s at that size.
+- An emptied source waits for entries that have begun to be checked, but only 1.5 s for ones that are still on their way. It then leads by its own file until they have come.
