@@ -34,7 +34,7 @@ void take_lease(Host& host, LocalTime now, const std::string& feed, const Reply&
 }  // namespace
 
 Console::Console(const Config& config, Host& host, HelperThreads& helpers, EventSink& events,
-                 Hooks hooks)
+                 Hooks hooks, CheckedLog checked)
     : state_dir_(config.state_dir),
       key_file_(config.key_file),
       authority_(config.credentials.authority),
@@ -46,6 +46,7 @@ Console::Console(const Config& config, Host& host, HelperThreads& helpers, Event
                     "`lockstep controls` lists what is in force."),
           StateFile(helpers, state_dir_ / "votes", FileKind::kVotes,
                     "Secret: this server's voting key and votes. Never put back an older copy.")},
+      checked_log_(std::move(checked)),
       memory_file_(helpers, state_dir_ / "memory", FileKind::kMemory,
                    "The servers and feeds that this node knew. It runs without.",
                    StateFile::Room::kHeld),
@@ -137,6 +138,7 @@ Console::OpenedFolder Console::read_decisions(StoreSet stores) const {
   // Votes mean nothing without the log that they were given on.
   auto& [revocations, log, votes] = folder.decisions;
   if (log && !log->content) votes.emplace();
+  if (log && log->content) checked_log_.add_to(*log->content);
   return folder;
 }
 

@@ -9,6 +9,7 @@
 #include "app/config/config.h"
 #include "app/console/local_socket.h"
 #include "app/console/state_file.h"
+#include "app/keys/checked_log.h"
 #include "core/host/host.h"
 #include "core/host/reception.h"
 
@@ -27,7 +28,8 @@ class Console {
     std::function<std::optional<Bytes>()> take_unsaved_senders;
   };
 
-  Console(const Config& config, Host& host, HelperThreads& helpers, EventSink& events, Hooks hooks);
+  Console(const Config& config, Host& host, HelperThreads& helpers, EventSink& events, Hooks hooks,
+          CheckedLog checked = {});
   ~Console();
   Console(const Console&) = delete;
   Console& operator=(const Console&) = delete;
@@ -84,6 +86,7 @@ class Console {
   /// Those that may hold what this node does not know.
   StoreSet unread_ = StoreSet().set();
   bool has_log_file_ = false;
+  const CheckedLog checked_log_;
   /// The last that was left beside the key.
   std::optional<LogMark> mark_;
   std::future<void> marking_;

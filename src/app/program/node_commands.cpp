@@ -65,12 +65,15 @@ bool run_once(const std::string& file, AppliedPlan& applied, const Signals& sign
     if (const auto warning = applied.keep_local_file_private(own.file)) log.report(*warning);
     config->look_up_listen_names();
     if (!config->realtime) forgo_realtime();
+    CheckedLog checked_log;
     if (takeover.is_under_way()) {
       applied.refuse_contested_ports(own);
       try_ports(*config);
+      checked_log = CheckedLog::of(config->state_dir);
     }
-    Runtime runtime(*config, applied, signals, exit_timer,
-                    {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION)}, log);
+    Runtime runtime(
+        *config, applied, signals, exit_timer,
+        {handover, takeover, takeover.await_turn(LOCKSTEP_VERSION), std::move(checked_log)}, log);
     runtime.run();
     if (handover.is_committed()) return false;
     if (runtime.must_start_again()) return true;

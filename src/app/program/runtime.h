@@ -39,6 +39,8 @@ class Runtime final : private Platform {
     Takeover& takeover;
     /// What the old program's host handed over, if there was one.
     Bytes state;
+    /// What was checked of its log before that.
+    CheckedLog checked_log;
   };
 
   /// Throws std::runtime_error if a port is taken. Its destruction starts `exit_timer`.
