@@ -28,6 +28,9 @@ The same wait lets a new sender's first frames be dated backwards.
 - **The line may rise whenever the least delay is near it.** At the end of a slow drain that put frames 5 ms late.
 - **An input that is behind for 4 s has useless stamps.** A faltering encoder is too, and two sources gave it up at different frames, 373 ms apart. It must also be falling further behind.
 - **A frame that would come before the last is of a backlog.** B-frames without a DTS do so by habit, and were skipped.
+- **The last lump tells the next.** An independent check of encoders sent lumps of 3 s and 1 s in turn, and lost 26%. The longest of a minute counts now.
+- **A level may sink as far as it may rise.** The same check drained a backlog at 1.06 times its pace, which passed for a level and played 2 s late.
+- **Any gain shows that a new sender has a backlog.** Thirty pictures a second, stamped as 25, kept a restarted source dark for 20 s. It must now gain 30%, so a slower backlog that a source has no line for plays late.
 - **A PCR can be counted on by packets.** Across a loss it lags by the loss, which now passed for a hold-up. Just after one it runs ahead, and drew the line with it (`splits` 107).
 
 ## Cost
@@ -41,3 +44,6 @@ The same wait lets a new sender's first frames be dated backwards.
 ## Left
 
 A sender's first frames keep their arrivals if they are up to 20 ms behind, since they may be second fields. So a cut to a leg at the very end of its hold-up played one frame 15 ms late (`splits` 189).
+
+libx264 with look-ahead at a variable rate falls seconds behind its stamps in each still, and lost up to 44 of 420 pictures on real processes, which used to play late.
+Its arrivals are those of a line that is swamped and then drains. No cure was tried.

@@ -57,7 +57,9 @@ void CaptureClock::add_lost(LocalTime now, LocalTime time) {
 void CaptureClock::follow_opening(const Frame& frame) {
   if (std::exchange(expects_opening_, false)) opening_ = {frame, frame};
   if (!opening_) return;
-  if (least_lateness(opening_->gained) > kLeastGain) opening_->gained = frame;
+  // Stamps that name the wrong frame rate, such as 25 for 30, gain a fifth for good.
+  if (least_lateness(opening_->gained) > std::max(kLeastGain, shortest_wait() * 3 / 10))
+    opening_->gained = frame;
   if (frame.arrived >= opening_->gained.arrived + quiet_to_end_opening() ||
       frame.arrived > opening_->first.arrived + kLongestOpening)
     end_opening();

@@ -112,7 +112,7 @@ TEST(CaptureClock, ALateFirstFrameIsForgottenAtOnce) {
 TEST(CaptureClock, AHoldUpMovesNoFrameHoweverLongItLastsAndDrains) {
   for (const Duration slack : {0ms, 800ms, 5000ms}) {
     for (const Duration behind : {80ms, 100ms, 300ms, 700ms, 1500ms, 15'000ms}) {
-      for (const double speed : {1.2, 2.0, 6.0, 1e6})
+      for (const double speed : {1.03, 1.06, 1.2, 2.0, 6.0, 1e6})
         EXPECT_LT(worst(errors_ms(9000, 0, catching_up(300, behind, speed), slack), 0), 0.01)
             << to_ms(slack) << " " << to_ms(behind) << " " << speed;
     }
@@ -178,19 +178,33 @@ TEST(CaptureClock, NorHasOneThatLeapsFromItsBacklogToThePresent) {
 
 TEST(CaptureClock, StampsThatAlwaysRunFastDoNotKeepAFeedDark) {
   TestClock test;
-  play(test, 3600, -200'000, [](int) { return 0s; });
-  EXPECT_FALSE(test.dates.at(1800).is_unknown);
+  play(test, 3600, -500'000, [](int) { return 0s; });
+  EXPECT_FALSE(test.dates.at(2500).is_unknown);
   EXPECT_LT(test.ages.back(), 1ms);
 }
 
+TEST(CaptureClock, ThoseOfANeighbouringFrameRateCostNoFrame) {
+  TestClock test;
+  play(test, 600, -1e6 / 6, [](int) { return 0s; });
+  EXPECT_TRUE(std::ranges::none_of(test.dates, &CaptureClock::Date::is_unknown));
+  EXPECT_LT(std::ranges::max(test.ages), 200ms);
+}
+
 TEST(CaptureClock, ASenderOfLumpsLeavesEveryFrameMostOfTheSlack) {
-  for (const int frames : {6, 20, 42, 60, 120}) {
+  for (const int frames : {6, 20, 42, 60, 120, 360}) {
     TestClock test;
     play(test, 20 * frames, 0, in_lumps(frames));
     EXPECT_LT(std::ranges::max(test.ages), kSlack) << frames;
     EXPECT_LT(*std::max_element(test.ages.begin() + frames, test.ages.end()), 330ms) << frames;
     EXPECT_TRUE(std::ranges::none_of(test.dates, &CaptureClock::Date::is_unknown)) << frames;
   }
+}
+
+TEST(CaptureClock, SoDoesOneWhoseLumpsAreLongAndShortInTurn) {
+  TestClock test;
+  play(test, 2400, 0,
+       [](int i) { return i % 240 < 180 ? in_lumps(180)(i % 240) : in_lumps(60)(i); });
+  EXPECT_LT(std::ranges::max(test.ages), kSlack);
 }
 
 TEST(CaptureClock, AtALowLatencyAnEncodersHabitCostsNoMoreThanItsJitter) {

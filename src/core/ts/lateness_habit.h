@@ -20,7 +20,12 @@ class LatenessHabit {
       spells_.front().peak = std::max(spells_.front().peak, lateness);
     } else {
       // After a hold-up frames come one by one again, and after a lump none comes.
-      lump_ = last_arrival_ < caught_up_at_ + kMostJitter ? spells_.front().peak : 0s;
+      const Spell& last = spells_.front();
+      if (last_arrival_ >= caught_up_at_ + kMostJitter) {
+        lump_ = {};
+      } else if (last.peak >= lump_.peak || lump_.began < last.began - kLumpsRecurWithin) {
+        lump_ = last;
+      }
       spells_ = {Spell{arrived, lateness}, spells_[0], spells_[1]};
       caught_up_at_ = kNever;
     }
@@ -31,7 +36,7 @@ class LatenessHabit {
   void note_opening(LocalTime ended, Duration length, bool is_lump) {
     spells_.front() = {ended, length};
     caught_up_at_ = last_arrival_ = ended;
-    lump_ = is_lump ? length : 0s;
+    lump_ = is_lump ? spells_.front() : Spell{};
   }
 
   [[nodiscard]] bool has_been_behind() const { return spells_.front().peak > kMostJitter; }
@@ -39,8 +44,8 @@ class LatenessHabit {
     const Duration recurring = spells_.back().began > last_arrival_ - kMemory
                                    ? std::ranges::max(spells_, {}, &Spell::peak).peak
                                    : 0s;
-    return std::max(
-        {kMostJitter, std::min(lump_ * 5 / 4, kLongestLump), std::min(recurring, kMostRecurring)});
+    return std::max({kMostJitter, std::min(lump_.peak * 5 / 4, kLongestLump),
+                     std::min(recurring, kMostRecurring)});
   }
 
  private:
@@ -53,14 +58,17 @@ class LatenessHabit {
   static constexpr Duration kMemory = 6s;
   /// An encoder that is on time in between is never later. A host that stalls may be.
   static constexpr Duration kMostRecurring = 300ms;
-  static constexpr Duration kLongestLump = 4s;
+  /// A gateway may pass on a playlist's segments as it gets them.
+  static constexpr Duration kLongestLump = 12s;
+  static constexpr Duration kLumpsRecurWithin = 1min;
 
   /// The last times that frames fell behind, the newest first.
   std::array<Spell, 3> spells_;
   /// It is kNever while they are behind.
   LocalTime caught_up_at_ = kLongAgo;
   LocalTime last_arrival_{};
-  Duration lump_{};
+  /// The longest recent one, while each has followed the last.
+  Spell lump_;
 };
 
 }  // namespace lockstep::ts

@@ -22,6 +22,8 @@ constexpr Duration kNoticedStep = 16ms;
 /// How well they must keep it. Doubt costs more frames the further behind they are.
 constexpr Duration kLeastSpread = 2ms;
 constexpr Duration kMostSpread = 20ms;
+/// Jitter only adds, so a level that sinks by more is a backlog that drains slowly.
+constexpr Duration kMostFall = 4ms;
 constexpr int kSpreadOneIn = 40;
 constexpr int kMostRises = 4;
 constexpr int kLeastRests = 3;
@@ -89,7 +91,8 @@ void TimelineFit::follow_level(Sample sample) {
   const bool rests = last_.offset <= level_.first.offset + spread && !is_falling;
   level_.rests += rests ? 1 : 0;
   level_.rises = rise <= spread ? 0 : level_.rises + (is_falling ? 0 : 1);
-  if (rise < -spread || (rise > spread && (behind <= kMostJitter || level_.rises > kMostRises))) {
+  if (rise < -std::min(spread, kMostFall) ||
+      (rise > spread && (behind <= kMostJitter || level_.rises > kMostRises))) {
     level_ = {sample, sample.offset, sample.arrived > last_.arrived + kShortestStop};
     return;
   }
