@@ -14,6 +14,8 @@
 | after | 25%; 20% | 100%; 100% |
 | with [quick trials](../trials/shedding-quick-trials.patch) | 8%; 21% | 94%; 100% |
 
+A second independent check once saw this rule shed after a second of back-to-back stalls. So a lag that does not grow must now last 1.5 s (`Shedding.NorDoesASecondOfNothingButStalls`).
+
 The quick trials also broke `Shedding.ASuddenOverload...` in 4% of seeds, so they were left out.
 
 **Cost.** In the model of `Shedding.AStarvedHostWhoseTurnsWander...`, 24 of 5,000 seeds take over 10 s to shed.

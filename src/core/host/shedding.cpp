@@ -20,8 +20,8 @@ constexpr Duration kBehind = 50ms;
 /// limit.
 constexpr int kSamplesOfStrain = 3;
 constexpr Duration kNearLimitFor = 10s;
-/// A feed can be pressed by its line too, so without a lag of its own the host waits longer.
-constexpr Duration kPressedFor = 2s;
+/// A lag that does not grow may be a spell of stalls, and leaves time to wait for its end.
+constexpr Duration kSteadyLagLasts = 1500ms;
 /// Of what the host seems to carry. The rest is for catching up.
 constexpr double kShareKept = 0.8;
 constexpr double kLeastCarried = 0.5;
@@ -75,7 +75,8 @@ void Shedding::note_strain(LocalTime now, size_t kept, Duration lag) {
   if (strain_.samples == 0 || is_gaining || now < settles_at_) strain_ = {now, lag};
   const bool is_near_limit = strain_.since < std::max(shed_at_, returned_at_) + kNearLimitFor;
   if (++strain_.samples < kSamplesOfStrain - (is_near_limit ? 1 : 0) || kept <= 1) return;
-  if (lag < kBehind && !is_near_limit && now < strain_.since + kPressedFor) return;
+  if (lag < strain_.lag + kBehind && !is_near_limit && now < strain_.since + kSteadyLagLasts)
+    return;
   const double growth = to_seconds(lag - strain_.lag) / to_seconds(now - strain_.since);
   const double carried = std::clamp(1 - growth, kLeastCarried, 1.0);
   const auto fitting = static_cast<size_t>(kShareKept * carried * static_cast<double>(kept));

@@ -68,6 +68,13 @@ TEST(Shedding, NorDoStallsInARow) {
   }
 }
 
+TEST(Shedding, NorDoesASecondOfNothingButStalls) {
+  Thread thread{.feeds = 16, .load = 0.1};
+  thread.run(5s);
+  for (int stall = 0; stall < 12; ++stall) thread.take_turn(100ms);
+  EXPECT_EQ(thread.most_shed, 0);
+}
+
 TEST(Shedding, AnOnlyFeedIsKeptOnAnyProcessor) {
   Thread thread{.feeds = 1, .load = 5};
   thread.run(1min);
