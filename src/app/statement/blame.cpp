@@ -74,7 +74,7 @@ struct Witness {
       const Spans held = gaps_by(output, kTakenBack);
       const Spans gone = gaps_by(output, kReceiverLeft);
       visits = visits | held | gone;
-      called = called | gaps_by(output, kReceiverCalled);
+      called = called | gaps_by(output, kReceiverCalled) | gaps_by(output, kPortFailed);
       hang_ups.emplace_back(gone, held | gaps_by(output, kOutputFailed));
     }
   }
@@ -106,6 +106,7 @@ struct Witness {
   Spans stalled;
   /// A receiver hung up, or had done so.
   Spans visits;
+  /// A call came, or would not have been heard.
   Spans called;
   /// For each output: when its receiver had hung up, and when it failed otherwise.
   std::vector<std::pair<Spans, Spans>> hang_ups;

@@ -23,6 +23,8 @@ inline constexpr std::string_view kTakenBack = "a hang-up took it back";
 inline constexpr std::string_view kReceiverLeft = "its receiver had hung up";
 /// Its cause if it had no receiver, though its taker had just called.
 inline constexpr std::string_view kReceiverCalled = "it had no receiver, after a call";
+/// Its cause if it could not listen for calls.
+inline constexpr std::string_view kPortFailed = "its port could not be opened";
 /// The cause of a gap whose frames may have reached the decoder, or may not have been wanted.
 inline constexpr std::string_view kFateUnknown = "their fate is unknown";
 /// The subject of played frames that were only on offer to viewers, none of whom was there.

@@ -35,6 +35,8 @@ enum class Miss : std::uint8_t {
   kAfterHangUp,
   /// It had no receiver, though its taker had just called, as when that was refused.
   kAfterCall,
+  /// It could not listen, so nobody knows whether a receiver called.
+  kWithoutPort,
 };
 
 struct FrameFate {

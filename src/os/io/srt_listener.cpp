@@ -56,6 +56,7 @@ class SrtPort {
   void add(SrtListener& listener) {
     listeners_[listener.stream_] = &listener;
     screen_.add(listener.stream_);
+    listener.is_deaf_ = health_ && !health_->working;
     tell(listener, /*is_news=*/true);
   }
 
@@ -86,6 +87,7 @@ class SrtPort {
     if (std::exchange(health_, health) == health) return;
     for (const auto& [stream, listener] : listeners_) {
       listener->was_left_ = false;
+      listener->is_deaf_ = !health.working;
       tell(*listener, /*is_news=*/true);
     }
   }

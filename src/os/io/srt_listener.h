@@ -39,6 +39,8 @@ class SrtListener {
   /// Whether its taker has called since the last time, even in vain. The taker may have hung up at
   /// another hub, so the record tells of it. It takes no lock.
   bool take_call() { return was_called_.exchange(false); }
+  /// Whether the port has failed, so that nobody would hear a call. It takes no lock.
+  [[nodiscard]] bool is_deaf() const { return is_deaf_; }
   /// Starts the port's thread if the host refused that before.
   void review();
   /// It takes no more callers, and the port closes with its last listener.
@@ -54,6 +56,7 @@ class SrtListener {
   std::shared_ptr<SrtPort> port_;
   std::atomic<bool> was_left_ = false;
   std::atomic<bool> was_called_ = false;
+  std::atomic<bool> is_deaf_ = false;
   // These need the port's lock.
   std::deque<SrtSocket> callers_;
   bool is_resting_ = true;
