@@ -371,7 +371,8 @@ void ChannelOutputs::take_deliveries(const std::string& feed, std::vector<Output
   }
   for (auto& [name, output] : unread.by_output) all.push_back(std::move(output));
   if (is_watched && (!unread.viewed.empty() || is_carried))
-    all.push_back({"channel viewers", std::move(unread.viewed)});
+    all.push_back(
+        {.output = "channel viewers", .frames = std::move(unread.viewed), .is_of_channel = true});
 }
 
 std::vector<std::pair<std::string, Event>> ChannelOutputs::take_receipts() {

@@ -524,6 +524,27 @@ TEST(Account, ASiteHasPlayedTheMatchIfOneOfItsHostsDidWhileTheOtherHadASlate) {
   EXPECT_EQ(site.account.slate, 5s);
 }
 
+TEST(Account, AnEdgeThatComesLateHadItsDecoderFromTheStart) {
+  const auto missed = [](const std::string& host, Duration comes, bool stood_by = false) {
+    Record record;
+    record.add("main", "", entry_of(kOnAirEntry, 0s, 30s));
+    record.add("a", "oslo", entry_of(kPlayedEntry, 0s, 30s, kStandingBy));
+    Entry terms = entry_of(kTermsEntry, -10s, -10s, host);
+    std::tie(terms.message, terms.periods) =
+        std::pair("oslo", std::vector{Span{kStart, kStart + 30s}});
+    record.add("main", "", terms);
+    if (stood_by) record.add(host, "oslo", entry_of(kPlayedEntry, 0s, 2s, kStandingBy));
+    Entry played = entry_of(kPlayedEntry, comes, 30s);
+    played.message = kByName;
+    record.add(host, "oslo", played);
+    return record.report().account.missed;
+  };
+  EXPECT_EQ(missed("b", 12s), 12s);
+  EXPECT_EQ(missed("b", 1s), 0s) << "it was joining";
+  EXPECT_EQ(missed("b", 12s, true), 0s) << "it came back with a new output";
+  EXPECT_EQ(missed("oslo@b", 12s), 0s) << "a receiver may call when it likes";
+}
+
 TEST(Account, AnOutputThatARestartedHostNoLongerHasIsOwedUntilThatStart) {
   Record record;
   record.add("main", "", entry_of(kOnAirEntry, 0s, 60s));

@@ -7,6 +7,8 @@ namespace {
 
 /// A report reads no further back, and adjoining spans must add up.
 constexpr Duration kRememberedFor = 24h;
+/// A right begins so long before its match, for the host to join.
+constexpr Duration kJoinsWithin = 5s;
 
 }  // namespace
 
@@ -16,11 +18,16 @@ Spans wanted_by_name(const std::string& name, const HostRecord& host, const Axis
   const Spans taken = axis.place(host.by_name);
   const Spans otherwise =
       is_taker(name) ? Spans() : (axis.place(host.not_by_name) - taken).longer_than(kSliver);
-  const Spans rights = kAllTime - entitlement.excused - entitlement.away - otherwise;
+  const Spans owed = kAllTime - entitlement.excused - entitlement.away;
+  const Spans rights = owed - otherwise;
   std::vector<Span> wanted;
   for (const Span& span : taken& rights) {
-    wanted.push_back(
-        {span.from, std::min(rights.after(span.from)->to, span.moved(kRememberedFor).to)});
+    const Span right = *rights.after(span.from);
+    // An edge that comes late was to have had the outputs that it starts with.
+    const bool came_late = !is_taker(name) && right.from == owed.after(span.from)->from &&
+                           taken.after(right.from)->from > right.from + kJoinsWithin;
+    wanted.push_back({came_late ? std::max(right.from, span.from - kRememberedFor) : span.from,
+                      std::min(right.to, span.moved(kRememberedFor).to)});
   }
   return Spans(std::move(wanted));
 }

@@ -7,8 +7,8 @@
 namespace lockstep {
 
 /// When the site wanted the feed whatever its channel showed, as far as this host's record tells.
-/// An edge's outputs are in its file, so that lasts until it next says otherwise. A taker's
-/// receiver is missed until the right ends.
+/// An edge's outputs are in its file, so that lasts from the start of its right until it says
+/// otherwise. A taker's receiver is missed until the right ends.
 Spans wanted_by_name(const std::string& name, const HostRecord& host, const Axis& axis,
                      const Entitlement& entitlement);
 

@@ -58,7 +58,8 @@ Entry gap_of(const Event& event) {
 bool is_surely_taken(const FrameFate& fate) { return fate.taken && !fate.is_unknown; }
 
 std::string_view cause_of(Miss miss) {
-  constexpr std::array kCauses{kOutputFailed, kTakenBack, kReceiverLeft, kReceiverCalled};
+  constexpr std::array kCauses{kOutputFailed, kTakenBack, kReceiverLeft, kReceiverCalled,
+                               kPortFailed};
   return kCauses.at(static_cast<size_t>(miss));
 }
 
@@ -200,7 +201,7 @@ void OwnEntries::note_need(LocalTime now, std::span<const OutputDeliveries> outp
            });
   };
   const auto is_own_decoder = [](const OutputDeliveries& one) {
-    return one.late_frame != LateFrame::kIsKept && !one.is_of_channel && !one.is_unwatched;
+    return one.output != kStandingBy && !one.is_of_channel && !one.is_unwatched && !one.is_closing;
   };
   if (std::ranges::any_of(outputs, is_own_decoder)) by_name_until_ = due_;
   unneeded_.tick(due_, only_output(&OutputDeliveries::has_other_feed));
@@ -367,8 +368,12 @@ void OwnEntries::close_outputs_but(std::span<const OutputDeliveries> outputs) {
     }
     its.runs.advance(kNever);
     const UtcTime last_frame{its.runs.complete_until().time_since_epoch() + dating_.offset};
-    if (its.opened_at)
-      tell(kOutputClosedEntry, name, is_playing() ? std::max(last_frame, *its.opened_at) : due_);
+    if (its.opened_at) {
+      const UtcTime closed_at = is_playing() ? std::max(last_frame, *its.opened_at) : due_;
+      tell(kOutputClosedEntry, name, closed_at);
+      // An entry that begins there is not by name, unless note_need() finds another decoder.
+      by_name_until_ = std::min(by_name_until_, closed_at - kSliver);
+    }
     output = outputs_.erase(output);
   }
 }

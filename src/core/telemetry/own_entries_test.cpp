@@ -338,6 +338,8 @@ TEST_F(OwnEntriesTest, NumbersThatComeAfterMissedMatchesAreDatedInThoseMatches) 
   EXPECT_NEAR(to_seconds(gaps[0].span.from - kKickOff), 13.2, 0.2);
   EXPECT_NEAR(static_cast<double>(gaps[0].frames), 500, 10);
   EXPECT_NEAR(to_seconds(gaps[1].span.from - kKickOff), 33.2, 0.2);
+  // The numbers that the two matches cannot hold come last in the stall, which ends at 72 s.
+  EXPECT_NEAR(to_seconds(gaps[2].span.from - kKickOff), 70, 0.2);
   EXPECT_EQ(gaps[1].first, gaps[0].last + 1);
   EXPECT_EQ(gaps[2].first, gaps[1].last + 1);
   EXPECT_EQ(gaps[0].frames + gaps[1].frames + gaps[2].frames, 1100U);
@@ -551,6 +553,19 @@ TEST_F(OwnEntriesTest, AFrameThatNoOutputAnswersForHoldsUpNoLaterOne) {
   ASSERT_FALSE(entries(kPlayedEntry).empty());
   EXPECT_EQ(entries(kPlayedEntry).front().first, 5U);
   EXPECT_TRUE(entries(kGapEntry).empty());
+}
+
+TEST_F(OwnEntriesTest, AFeedIsTakenByNameByAnyKindOfOutputUntilThatIsRemoved) {
+  own_entries_.set_needs_output(true);
+  outputs_ = {{.output = "good", .late_frame = LateFrame::kIsKept}};
+  play(100);
+  outputs_[0].is_closing = true;
+  play(10);
+  outputs_.clear();
+  play(100);
+  EXPECT_EQ(entries(kPlayedEntry).at(0).message, kByName);
+  EXPECT_EQ(whole_gap().frames, 110U);
+  for (const Entry& gap : entries(kGapEntry)) EXPECT_EQ(gap.message, "");
 }
 
 TEST_F(OwnEntriesTest, FramesThatNobodyWatchesDoNotHideADeadDecoder) {
