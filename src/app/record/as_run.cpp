@@ -4,6 +4,7 @@
 
 #include "core/base/taker_name.h"
 #include "core/base/utc_text.h"
+#include "core/telemetry/all_clear.h"
 
 namespace lockstep {
 namespace {
@@ -69,9 +70,9 @@ void AsRun::add(const NodeEntry& named, bool first_hand) {
   }
   if (!feed.seen[{named.node, named.boot}].add(named.number)) return;
   if (named.role == Role::kEdge) {
-    add_from_edge(feed, named);
-    UtcTime& heard = heard_until_[std::string(carrier_of(named.node))];
-    heard = std::max(heard, entry.to);
+    if (!is_all_clear(entry)) add_from_edge(feed, named);
+    UtcTime& until = feed.handed_in_until[std::string(carrier_of(named.node))];
+    until = std::max(until, is_all_clear(entry) ? entry.to : entry.to - kStillOnItsWay);
   }
   if (named.role != Role::kSource || entry.from >= span_.to) return;
   if (entry.kind == kOwedEntry) {
@@ -115,16 +116,15 @@ void AsRun::settle_rows(Feed& feed, const Accountant& accountant, UtcTime until)
   }
 }
 
-// A host hands in its entries in order, and those of a closed feed as soon as it is in touch.
+// A host hands in a feed's entries in order. Those of its other feeds may go to other sources.
 std::vector<std::string> AsRun::awaited_by(const SiteReport& site, const Feed& feed) const {
   std::vector<std::string> awaited;
   for (const HostReport& host : site.hosts) {
     const Spans open =
         host.account.lacked_spans & host.testimony.still_untold & site.account.lacked_spans;
-    const auto heard = heard_until_.find(carrier_of(host.name));
-    const bool is_unheard =
-        !open.longer_than(1ms).empty() &&
-        (heard == heard_until_.end() || heard->second < open.hull().to + kStillOnItsWay);
+    const auto heard = feed.handed_in_until.find(carrier_of(host.name));
+    const bool is_unheard = !open.longer_than(1ms).empty() &&
+                            (heard == feed.handed_in_until.end() || heard->second < open.hull().to);
     if (is_unheard || !(host.testimony.uncounted & site.account.lacked_spans).empty())
       awaited.emplace_back(carrier_of(host.name));
   }

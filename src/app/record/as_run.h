@@ -59,6 +59,8 @@ class AsRun {
     std::map<std::pair<std::string, std::uint32_t>, Seen> seen;
     std::vector<NodeEntry> input_faults;
     std::set<std::string> sources;
+    /// By edge: no entry of its own or its takers is still to come for any earlier time.
+    std::map<std::string, UtcTime, std::less<>> handed_in_until;
     bool has_match = false;
   };
 
@@ -70,8 +72,6 @@ class AsRun {
   Span span_;
   bool is_cut_short_ = false;
   std::map<std::string, Feed> feeds_;
-  /// By edge: the newest date in any entry of its own or its takers, on any feed.
-  std::map<std::string, UtcTime, std::less<>> heard_until_;
 };
 
 }  // namespace lockstep

@@ -4,7 +4,9 @@
 
 #include <gmock/gmock.h>
 
+#include "app/record/as_run.h"
 #include "app/statement/signature.h"
+#include "core/telemetry/all_clear.h"
 
 namespace lockstep {
 namespace {
@@ -75,11 +77,12 @@ TEST(Blame, AnEdgesGuessAtTheSourcesFaultProvesNothing) {
   const Runs gaps{gap(10s, 15s, Cause::kSourceSilent), gap(15s, 30s, Cause::kTooLate),
                   gap(30s, 31s, Cause::kSourceSilent), gap(40s, 45s, Cause::kSourceChanged)};
   EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.on_air = at(0s, 100s)}),
-              testing::Each(kUnknown));
-  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.unmade = at(10s, 45s)}), testing::Each(kOurs));
+              ElementsAre(kUnknown, kUnknown, kUnknown, kUnknown));
+  EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.unmade = at(10s, 45s)}),
+              ElementsAre(kOurs, kOurs, kOurs, kOurs));
   EXPECT_THAT(blames({{"oslo", {.gaps = gaps}}}, {.unmade = at(10s, 42s)}),
               ElementsAre(kOurs, kOurs, kOurs, kOurs, kUnknown));
-  EXPECT_THAT(blames({hub("tv2@a", gaps)}), testing::Each(kOurs));
+  EXPECT_THAT(blames({hub("tv2@a", gaps)}), ElementsAre(kOurs, kOurs, kOurs, kOurs));
 }
 
 TEST(Blame, TheSourcesSilenceProvesNothingWhereTheSitesRecordIsLackingToo) {
@@ -97,6 +100,14 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
       hub("tv2@a", dark, {gap(10s, 10120ms, kOutputFailed), gap(10120ms, 20s, kReceiverLeft)});
   EXPECT_THAT(blames({left}), ElementsAre(kTheirs));
   EXPECT_THAT(blames({left, kNeverCalled}), ElementsAre(kTheirs));
+  const HostReport took_back =
+      hub("tv2@a", dark, {gap(10s, 10120ms, kTakenBack), gap(10120ms, 20s, kReceiverLeft)});
+  EXPECT_THAT(blames({took_back}), ElementsAre(kTheirs));
+  EXPECT_THAT(blames({took_back, kNeverCalled}), ElementsAre(kTheirs));
+  EXPECT_THAT(blames({took_back, hub("tv2@b", {gap(0s, 100s, kNoOutputTookIt)},
+                                     {gap(0s, 100s, kPortFailed)})}),
+              ElementsAre(kUnknown))
+      << "its other hub could not listen";
   EXPECT_THAT(
       blames({hub("tv2@a", dark, {gap(10s, 12s, kOutputFailed), gap(12s, 20s, kReceiverLeft)})}),
       ElementsAre(kTheirs))
@@ -133,8 +144,22 @@ TEST(Blame, AnAbsentReceiverIsTheirsOnlyIfItHungUp) {
 
 TEST(Blame, AHubsUpgradeIsOursIfTheReceiverWasThereAndSoonCameBack) {
   const auto upgraded = [](Duration from, Duration to) {
+    const auto entry = [](std::string_view kind, const Span& span) {
+      return Entry{.kind = std::string(kind),
+                   .from = span.from,
+                   .to = span.to,
+                   .frames = static_cast<std::uint64_t>(span.length() / 40ms),
+                   .dating = {1, kKickOff.time_since_epoch()}};
+    };
+    FeedRecord feed;
+    feed.add_from_source(entry(kOnAirEntry, at(0s, 100s)));
+    HostRecord record;
+    record.add({.site = "tv2", .boot = 1, .entry = entry(kPlayedEntry, at(0s, from))});
+    if (from < 10s)
+      record.add({.site = "tv2", .boot = 1, .entry = entry(kGapEntry, at(from, 10s))});
+    record.add({.site = "tv2", .boot = 2, .entry = entry(kGapEntry, at(10s, 11s))});
     HostReport host = hub("tv2@a", {gap(from, to, kNoOutputTookIt)});
-    host.testimony.restarts = {at(10s, 10s)};
+    host.testimony = Accountant(feed).testimony("tv2", host.name, record);
     return blames({host});
   };
   EXPECT_THAT(upgraded(10s, 11s), ElementsAre(kOurs));
@@ -197,6 +222,44 @@ TEST(Statement, IsNotFinalWhileAHostMayHandInEntries) {
   const Json statement = statement_json({}, {report});
   EXPECT_EQ(statement["final"], false);
   EXPECT_THAT(statement_page(statement), HasSubstr("oslo may still hand in"));
+}
+
+TEST(Statement, AwaitsAHostUntilItHasHandedInThatFeedsEntries) {
+  AsRun as_run(kKickOff, kKickOff + 30s);
+  as_run.expect_match("world");
+  std::uint64_t number = 0;
+  const auto add = [&](const char* feed, std::string_view kind, const Span& span,
+                       std::string_view subject = {}) {
+    as_run.add({feed,
+                "oslo",
+                "oslo",
+                Role::kEdge,
+                1,
+                number++,
+                {.kind = std::string(kind),
+                 .from = span.from,
+                 .to = span.to,
+                 .subject = std::string(subject),
+                 .frames = static_cast<std::uint64_t>(span.length() / 40ms),
+                 .dating = {1, kKickOff.time_since_epoch()}}});
+    return as_run.sites(kKickOff + 100s).back().awaited;
+  };
+  as_run.add({"world",
+              "main",
+              "",
+              Role::kSource,
+              2,
+              0,
+              {.kind = std::string(kOnAirEntry),
+               .from = kKickOff,
+               .to = kKickOff + 30s,
+               .frames = 750,
+               .dating = {1, kKickOff.time_since_epoch()}}});
+  EXPECT_THAT(add("world", kPlayedEntry, at(0s, 10s)), ElementsAre("oslo"));
+  EXPECT_THAT(add("studio", kPlayedEntry, at(80s, 90s)), ElementsAre("oslo"));
+  EXPECT_THAT(add("studio", kReceivedEntry, at(90s, 90s), kAllClear), ElementsAre("oslo"));
+  EXPECT_THAT(add("world", kReceivedEntry, at(20s, 20s), kAllClear), ElementsAre("oslo"));
+  EXPECT_THAT(add("world", kReceivedEntry, at(34s, 34s), kAllClear), ElementsAre());
 }
 
 TEST(Statement, TheLeadOfTheNextMatchIsNoRightToThisOne) {

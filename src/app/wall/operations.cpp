@@ -7,6 +7,7 @@
 #include "app/status/takers.h"
 #include "app/wall/status_site.h"
 #include "core/host/check_in.h"
+#include "core/telemetry/all_clear.h"
 #include "core/telemetry/telemetry.h"
 #include "os/http/server.h"
 #include "os/net/os_clock.h"
@@ -240,11 +241,19 @@ class Operations::State {
     }
     std::vector<Undelivered> all;
     leftovers_.for_each([&](const LateEntries& late) {
-      all.push_back({late.feed, late.node, late.boot, late.oldest});
+      if (!std::ranges::all_of(late.entries, is_all_clear))
+        all.push_back({late.feed, late.node, late.boot, late.oldest});
     });
     for (const auto& feed : leaving_) feed->add_undelivered(all);
     for (const auto& [node, feed] : feeds_) feed->add_undelivered(all);
     if (std::exchange(undelivered_, all) != all) collector_.note_undelivered(std::move(all));
+  }
+
+  void give_all_clear(LocalTime now) {
+    if (!undelivered_) return;
+    std::set<std::string> leaving;
+    for (const auto& feed : leaving_) leaving.insert(feed->status().feed);
+    all_clear_.advance(now, std::move(leaving));
   }
 
   [[nodiscard]] bool owes_earlier_entries(const std::string& feed) const {
@@ -287,6 +296,7 @@ class Operations::State {
   std::vector<std::unique_ptr<FeedWatch>> leaving_;
   std::map<Desk, FeedWatch*> by_desk_;
   Leftovers leftovers_{host_, std::random_device{}()};
+  AllClear all_clear_{host_, leftovers_, std::random_device{}()};
   /// As last noted. Nothing until the last run's have been read back.
   std::optional<std::vector<Undelivered>> undelivered_;
   /// The feeds that this source has closed, by the desks that take their late entries.
@@ -360,6 +370,7 @@ void Operations::advance(LocalTime now) {
     state_->take_late_entries(now);
     state_->follow_leaving(now);
     state_->note_undelivered(now);
+    state_->give_all_clear(now);
   }
   state_->leftovers_.advance(now);
   state_->watch_record();
