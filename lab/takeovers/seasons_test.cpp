@@ -69,7 +69,7 @@ class Season : public Set {
   void settle() {
     network.run_for(kToSettle);
     if (!are_both_up()) return;
-    was_parted_at_switch_off_ = false;
+    was_parted_at_switch_off_ = was_revoked_apart_ = false;
     const bool does_any_run = std::ranges::any_of(machines, [](const Machine& machine) {
       return machine.role != Role::kSource && machine.program;
     });
@@ -94,27 +94,41 @@ class Season : public Set {
   void part() { was_parted_at_switch_off_ |= network.now < switched_off_at_ + kToUnseat; }
 
   /// Seats that are off could as well be running beside the other source.
-  [[nodiscard]] bool looks_like_smaller_side(const Machine& source) const {
-    size_t seats = 0;
+  [[nodiscard]] bool looks_like_smaller_side(const Machine& source, const LeaseRoll& roll) const {
     size_t at_hand = 0;
     size_t relays_at_hand = 0;
     for (const Machine& machine : machines) {
-      if (!is_seated(machine, source)) continue;
-      ++seats;
-      if (!works(machine) ||
+      if (!roll.seats(seat_of(node_id(machine.name))) || !works(machine) ||
           far_side.contains(machine.address) != far_side.contains(source.address))
         continue;
       ++at_hand;
       relays_at_hand += machine.role == Role::kRelay ? 1 : 0;
     }
-    if (source.program->papers().is_fenced) return relays_at_hand == 0 && 5 * at_hand <= seats;
-    return (2 * at_hand) + (&source == sources[0] ? 1 : 0) <= seats;
+    if (source.program->papers().is_fenced)
+      return relays_at_hand == 0 && 5 * at_hand <= roll.size();
+    // No voter can tell that the other source never heard it take its side.
+    if (deaf) return 5 * at_hand < 4 * roll.size();
+    return (2 * at_hand) + (&source == sources[0] ? 1 : 0) <= roll.size();
   }
   [[nodiscard]] bool may_be_dark() const {
-    return (relays.size() < 2 || was_parted_at_switch_off_) &&
-           std::ranges::all_of(sources, [this](const Machine* source) {
-             return !works(*source) || looks_like_smaller_side(*source);
-           });
+    // The other source may be in a split, and have heard that it needs nobody's leave.
+    const auto is_stranger = [](const Machine* source) {
+      return source->program && source->program->lease().is_stranger();
+    };
+    if (was_revoked_apart_ && std::ranges::any_of(sources, is_stranger)) return true;
+    const auto is_outvoted = [this](const Machine* source) {
+      if (!works(*source)) return true;
+      const LeasePapers& papers = source->program->papers();
+      return looks_like_smaller_side(*source, papers.roll.value().body) ||
+             (papers.previous && looks_like_smaller_side(*source, papers.previous->body));
+    };
+    // The author of a roll cannot tell whether the other source had it before a split.
+    const auto is_between_rolls = [this](const Machine* source) {
+      return !far_side.empty() && source->program->papers().previous;
+    };
+    return (relays.size() < 2 || was_parted_at_switch_off_ ||
+            std::ranges::any_of(sources, is_between_rolls)) &&
+           std::ranges::all_of(sources, is_outvoted);
   }
 
   /// Some sites take it. All must play, but in a split those of one side.
@@ -185,6 +199,7 @@ class Season : public Set {
     network.run_for(1s);
     start(source);
     if (!is_rotation) settle();
+    was_revoked_apart_ |= !is_rotation && !are_both_up();
     revoke(is_rotation ? ControlRecord::rotation(test_authority(), source.credentials().certificate)
                        : ControlRecord::revocation(test_authority(), source.name, old));
     settle();
@@ -274,6 +289,7 @@ class Season : public Set {
   Random random_;
   LocalTime switched_off_at_ = kLongAgo;
   bool was_parted_at_switch_off_ = false;
+  bool was_revoked_apart_ = false;
 };
 
 auto season_seeds() {

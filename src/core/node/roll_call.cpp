@@ -8,40 +8,55 @@ namespace {
 /// A call and its ballot may both be lost, so a round comes twice in a voter's own interval.
 constexpr Duration kIdleRoundEvery = kIdleVoteEvery / 2;
 
+bool is_counted(const LeasePapers& papers, NodeId node) {
+  const auto seats = [node](const auto& roll) { return roll && roll->body.seats(seat_of(node)); };
+  return seats(papers.roll) || seats(papers.previous);
+}
+
+/// Adds the seated among `linked`, and as many others as there are `free` seats for.
+void add_candidates(std::vector<NodeId>& found, const std::vector<NodeId>& linked,
+                    const LeasePapers& papers, std::ptrdiff_t free,
+                    const std::function<bool(NodeId)>& may_know) {
+  for (const NodeId node : linked) {
+    if (is_counted(papers, node)) {
+      found.push_back(node);
+    } else if (free > 0 && may_know(node)) {
+      found.push_back(node);
+      --free;
+    }
+  }
+}
+
+/// A large set has many more edges than seats, so this goes by the seats.
+void add_seated(std::vector<NodeId>& found, const std::vector<NodeId>& linked,
+                const std::vector<Seat>& seats) {
+  for (const Seat seat : seats) {
+    const auto node = std::ranges::lower_bound(linked, seat, {}, seat_of);
+    if (node != linked.end() && seat_of(*node) == seat && std::ranges::count(found, *node) == 0)
+      found.push_back(*node);
+  }
+}
+
 }  // namespace
 
 std::vector<NodeId> RollCall::wanted(bool is_apart, const Caller& caller) const {
-  const LeaseRoll none;
-  const LeaseRoll& roll = papers_.roll ? papers_.roll->body : none;
-  const auto is_seated = [&](NodeId node) {
-    return roll.seats(seat_of(node)) ||
-           (papers_.previous && papers_.previous->body.seats(seat_of(node)));
-  };
   std::vector<NodeId> found;
-  size_t free =
-      is_apart ? 0
-               : Candidates::kMostRelays - std::min(Candidates::kMostRelays, roll.relays.size());
-  const auto take_free_seat = [&free] { return free > 0 && free-- > 0; };
-  for (const NodeId relay : caller.linked.relays) {
-    if (is_seated(relay) || take_free_seat()) found.push_back(relay);
-  }
+  const auto& [relays, edges] = caller.linked;
   if (is_apart) {
-    // A large set has many more edges than seats.
-    for (const auto* held : {&papers_.roll, &papers_.previous}) {
-      for (const Seat seat : *held ? (*held)->body.edges : none.edges) {
-        const auto edge = std::ranges::lower_bound(caller.linked.edges, seat, {}, seat_of);
-        const bool is_listed = held == &papers_.previous && roll.seats(seat);
-        if (edge != caller.linked.edges.end() && seat_of(*edge) == seat && !is_listed)
-          found.push_back(*edge);
-      }
+    for (const auto* roll : {&papers_.roll, &papers_.previous}) {
+      if (!*roll) continue;
+      add_seated(found, relays, (*roll)->body.relays);
+      add_seated(found, edges, (*roll)->body.edges);
     }
-  } else if (roll.relays.size() < 2) {
-    free = Candidates::kSeats - std::min(Candidates::kSeats, roll.size());
-    for (const NodeId edge : caller.linked.edges) {
-      if (is_seated(edge) || (free > 0 && caller.may_know(edge) && take_free_seat()))
-        found.push_back(edge);
-    }
+    return found;
   }
+  const std::ptrdiff_t relay_seats = papers_.roll ? std::ssize(papers_.roll->body.relays) : 0;
+  const std::ptrdiff_t seats = papers_.roll ? std::ssize(papers_.roll->body) : 0;
+  add_candidates(found, relays, papers_, std::ptrdiff_t{Candidates::kMostRelays} - relay_seats,
+                 [](NodeId /*relay*/) { return true; });
+  if (relay_seats < 2)
+    add_candidates(found, edges, papers_, std::ptrdiff_t{Candidates::kSeats} - seats,
+                   caller.may_know);
   return found;
 }
 
