@@ -43,7 +43,6 @@ toml::table to_table(const NodeFile& file) {
     feed.insert("input", url);
     feed.insert("latency", fmt::format("{} ms", to_ms(file.feed.latency)));
     if (file.feed.standby) feed.insert("standby", true);
-    if (file.feed.is_delay_stated) feed.insert("encoder_delay", "0 ms");
   }
   if (!extra_feeds.empty()) table.insert("feeds", extra_feeds);
   if (!file.slate.empty()) table.insert("slate", file.slate);

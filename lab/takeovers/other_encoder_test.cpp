@@ -21,20 +21,16 @@ TEST(Takeover, AnotherEncoderTakesOverAtAKeyframe) {
   EXPECT_GT(cut[1]->first_datagram, cut[0]->first_datagram + datagrams_for(cut[0]->bytes.size()));
 }
 
-TEST(Takeover, AnEncoderOfUnstatedDelayShowsNoMomentAgain) {
+TEST(Takeover, AnEncoderOfUnstatedDelayCutsInAtTheFirstKeyframeAfterTheLease) {
   for (const std::chrono::seconds first_stamp : {10s, 13s, 40'000s}) {
     Site site;
     site.standby.node.feed()->set_latency({.is_delay_stated = false});
-    site.standby.input = encode_frames(2, first_stamp, 1200);
-    site.standby.arrivals = [](int frame) { return 3s + (frame * kFrameTime); };
+    site.standby.input = encode_frames(2, first_stamp, 700);
     site.run_until(kTrouble + 100);
-    EXPECT_THAT(site.standby.status().why_cold.value(), testing::HasSubstr("`encoder_delay`"));
     site.isolate(site.source);
-    site.run_until(1200);
+    site.run_until(700);
     const auto [last, first] = first_change(site.edge);
-    EXPECT_GT(std::ranges::find(site.standby.input, first.bytes) - site.standby.input.begin(),
-              std::ranges::find(site.source.input, last.bytes) - site.source.input.begin());
-    EXPECT_LT(first.capture - last.capture, 10s + kColdWait + (30 * kFrameTime));
+    EXPECT_LT(first.capture - last.capture, kColdWait + (30 * kFrameTime));
   }
 }
 

@@ -189,7 +189,7 @@ inline Program::Program(Set& set, Machine& machine)
       next_(((set.network.now - set.began) / kPicture) + 1) {
   node.restore_memory(machine.memory);
   if (machine.role == Role::kSource || machine.takes)
-    node.set_feeds(network.now, {{.standby = machine.name == "standby", .is_delay_stated = true}});
+    node.set_feeds(network.now, {{.standby = machine.name == "standby"}});
 }
 
 inline LocalTime Program::read_input(LocalTime now) {

@@ -21,12 +21,6 @@ std::uint32_t region_index(const Scenario& scenario, std::string_view name) {
   return std::ranges::find(scenario.regions, name, &RegionSpec::name) - scenario.regions.begin();
 }
 
-/// Whether that source has an encoder of its own, whose delay an operator can truly state as none.
-bool has_level_encoder(const Scenario& scenario, NodeIndex source) {
-  return scenario.source.second_encoder &&
-         std::ranges::max(scenario.source.input.lags_at(source)) == 0ms;
-}
-
 bool is_of_paths(FaultKind kind) {
   return kind == FaultKind::kCut || kind == FaultKind::kDegrade || kind == FaultKind::kReroute ||
          kind == FaultKind::kDropLarge;
@@ -380,8 +374,7 @@ std::vector<FeedSettings> World::feed_settings(NodeIndex node) const {
     if (!may_have(node, feed)) continue;
     own.push_back({.name = std::string(feed == 0 ? "" : feed_name(feed)),
                    .latency = scenario_.latency,
-                   .standby = role == Role::kSource && node > 0,
-                   .is_delay_stated = role == Role::kSource && has_level_encoder(scenario_, node)});
+                   .standby = role == Role::kSource && node > 0});
   }
   return own;
 }

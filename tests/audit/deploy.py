@@ -41,8 +41,7 @@ def _input(plan: Plan, source: str) -> Table:
             "input": f"srt://{addresses[0]}?mode=listener&latency={SRT_INPUT_LATENCY_MS}",
             "encoder_delay": f"{SRT_INPUT_LATENCY_MS} ms",
         }
-    table: Table = {"input": [f"{plan.input_of(source)}://{address}" for address in addresses]}
-    return table | ({"encoder_delay": "0 ms"} if plan.two_encoders else {})
+    return {"input": [f"{plan.input_of(source)}://{address}" for address in addresses]}
 
 
 def _edge(plan: Plan, edge: str) -> Table:

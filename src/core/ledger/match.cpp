@@ -219,13 +219,6 @@ bool may_hide_lag(const Ledger& feed, const Ledger& copy, const Match& found) {
          (aired.empty() && !time_by_stamps(feed, copy.entries().back()));
 }
 
-bool stamps_run_on(const Ledger& feed, const Ledger& copy) {
-  if (feed.entries().empty() || copy.entries().empty()) return false;
-  const Entry& newest = copy.entries().back();
-  const std::optional<LocalTime> due = time_by_stamps(feed, newest);
-  return due && std::chrono::abs(*due - newest.time) < Ledger::kMemory - Ledger::kMostLag;
-}
-
 std::optional<Ledger::Number> first_unaired(const Ledger& feed, const Ledger& copy,
                                             const Match& found, LocalTime horizon) {
   const Run pictures = unpaired(copy, found);

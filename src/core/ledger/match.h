@@ -52,9 +52,6 @@ struct Match {
 /// lagging behind a muxer that stamps it anew.
 [[nodiscard]] bool may_hide_lag(const Ledger& feed, const Ledger& copy, const Match& found);
 
-/// Whether the copy's stamps go on from the feed's, and have kept time since.
-[[nodiscard]] bool stamps_run_on(const Ledger& feed, const Ledger& copy);
-
 /// The copy's first picture from which on none can have aired, even if the feed has gone on unseen
 /// until `horizon`. Nothing if it has none yet.
 [[nodiscard]] std::optional<Ledger::Number> first_unaired(const Ledger& feed, const Ledger& copy,

@@ -42,7 +42,8 @@ struct FeedSettings {
   size_t packet_bytes = kDefaultPacketBytes;
   /// Lets the other source lead when both start together.
   bool standby = false;
-  /// The operator has given `encoder_delay`, so another encoder's moments compare with ours.
+  /// The operator has given `encoder_delay`, so the same pictures from another muxer do not lag
+  /// unseen.
   bool is_delay_stated = false;
 
   bool operator==(const FeedSettings&) const = default;

@@ -150,8 +150,7 @@ Standing Source::standing(LocalTime now) const {
   using enum Standing;
   const Match& match = placement_.match();
   if (intake_.end_serial() == 0 || intake_.is_on_slate()) return kNoInput;
-  if (placement_.has_another_encoder())
-    return settings_.is_delay_stated ? kOtherEncoder : kUntimedEncoder;
+  if (placement_.has_another_encoder()) return kOtherEncoder;
   if (!intake_.has_stamped_video()) return kNoStamps;
   if (match.has_another_muxer() || (match.pair && !match.pair->has_same_stamp)) return kOtherMuxer;
   if (!placement_.is_placed() || !clock_.has_mapping()) return kUnmatched;
@@ -689,12 +688,10 @@ LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
   const bool has_far_leg = std::ranges::any_of(framer_.status(now).legs, [](const LegStatus& leg) {
     return !leg.is_slate && (leg.is_fallback || leg.is_down);
   });
-  // Nor how much slower another encoder or muxer is, unless the operator has.
+  // Nor how much slower another muxer of the same pictures is, unless the operator has.
   const bool may_be_slower =
       placement_.match().pair ||
-      (!settings_.is_delay_stated &&
-       (placement_.has_another_encoder() || !stamps_run_on(feed, placement_.input()) ||
-        placement_.may_be_restamped(publisher_.latency() / 2)));
+      (!settings_.is_delay_stated && placement_.may_be_restamped(publisher_.latency() / 2));
   if (!has_far_leg && !may_be_slower && !may_hide_lag(feed, placement_.input(), placement_.match()))
     return horizon;
   return std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;

@@ -19,7 +19,6 @@ enum class Standing : std::uint8_t {
   // These last until the input changes.
   kNoStamps,
   kOtherEncoder,
-  kUntimedEncoder,
   kOtherMuxer,
   kTooFarBehind,
   kTooFarAhead,
@@ -43,9 +42,6 @@ constexpr std::string_view why_cold(Standing standing) {
       return "its input has no video with a readable time stamp on every picture";
     case Standing::kOtherEncoder:
       return "its input is from another encoder";
-    case Standing::kUntimedEncoder:
-      return "its input is from another encoder, so a takeover pauses for 10 s unless its "
-             "`encoder_delay` is stated";
     case Standing::kOtherMuxer:
       return "its input has the feed's pictures in other bytes, as from another muxer";
     case Standing::kTooFarBehind:

@@ -226,7 +226,7 @@ def first_split(out: Path, feeds: int, mbps: float) -> None:
 
     An odd seed leaves the relays out, so that no node at all has had the other feeds.
     """
-    with _small_set(out, feeds, mbps, case.SEED % 2 == 0, own_encoders=True) as run:
+    with _small_set(out, feeds, mbps, case.SEED % 2 == 0) as run:
         names = list(run.feeds)
         for edge in run.edges:
             run.add_decoders(edge, names, rtp=names[:2])

@@ -24,7 +24,7 @@ def shape(frame):
 
 def check(control):
     with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ena": "na", "eeu": "eu"},
-                    feeds={"a": 1}, lossy=False, own_encoders=True) as rig:
+                    feeds={"a": 1}, lossy=False) as rig:
         other = Feed(shape, SECONDS, FPS, first_pcr=90_000_000 if control else FIRST_PCR + round((1 - BEHIND_S) * 90_000))
 
         def wait_for_s1_to_lead(moment):

@@ -15,7 +15,7 @@ from tests.rig.ts import frames
 EARLIER, KILL_AT, END = 12 if CONTROL else 9, 14.8, 21
 main = frames(clip(END))
 other = frames(clip(EARLIER + END, video="-c:v libx264 -preset ultrafast -g 30 -b:v 500k"))[EARLIER * 30:]
-rig = Chain(input="rtp://127.0.0.1:5000", own_encoders=True)
+rig = Chain(input="rtp://127.0.0.1:5000")
 rig.add_standby()
 time.sleep(3)
 later(0, lambda: play(other, rtp(udp(5002))))

@@ -20,7 +20,7 @@ def shape(frame):
 
 def check(control):
     with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na", "r2": "eu"}, edges={"ny": "na", "rome": "eu"},
-                    feeds={"a": 1}, lossy=False, own_encoders=True) as rig:
+                    feeds={"a": 1}, lossy=False) as rig:
         other = Feed(shape, SECONDS, 60, FIRST_PCR - 90_000 * (CONTROL_LATER_S if control else LATER_S))
 
         rig.start_shaped(SECONDS, shape, first_pcr=FIRST_PCR, to=["s1"])

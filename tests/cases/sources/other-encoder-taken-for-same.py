@@ -26,7 +26,7 @@ def video_of(data):
 
 
 main, spare = encode(0), encode(LATER, "-level 4" if CONTROL else "")
-rig = Chain(input="rtp://127.0.0.1:5000", own_encoders=True)
+rig = Chain(input="rtp://127.0.0.1:5000")
 rig.add_standby()
 time.sleep(2)
 later(LATER, lambda: play(spare, rtp(udp(5002), ssrc=8)))

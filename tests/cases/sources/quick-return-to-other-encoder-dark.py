@@ -16,7 +16,7 @@ EARLIER, STALL_AT, END = 4, 11, 27
 kill_at = STALL_AT + 1 + (7 if CONTROL else 2)
 main = frames(clip(END))
 other = frames(clip(EARLIER + END, video="-c:v libx264 -preset ultrafast -g 30 -b:v 500k"))[EARLIER * 30:]
-rig = Chain(input="rtp://127.0.0.1:5000", own_encoders=True)
+rig = Chain(input="rtp://127.0.0.1:5000")
 rig.add_standby()
 time.sleep(3)
 later(0, lambda: play(other, rtp(udp(5002))))

@@ -31,7 +31,7 @@ def check(control):
     if "other" in VARIANTS:
         spare = encode_pictures(SECONDS, sound="anoisesrc=r=48000:seed=2", options="-g 60 -b:v 500k -c:a mp2 -output_ts_offset 500")
     sound = 0 if "start" in VARIANTS else FAULT_AT * 60
-    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na"}, edges={"e": "na"}, feeds={"a": 1}, lossy=False, own_encoders=True) as rig:
+    with Tournament(sources={"s1": "na", "s2": "na"}, relays={"r1": "na"}, edges={"e": "na"}, feeds={"a": 1}, lossy=False) as rig:
         got = decoder(rig, "e")
         rig.start_nodes(rtp_in=True)
         to_leader, to_standby = rtp_to(rig, "s1"), rtp_to(rig, "s2")

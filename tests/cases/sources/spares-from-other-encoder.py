@@ -15,7 +15,7 @@ from tests.rig.ts import frames, packets, pid
 STATED = "-omit_video_pes_length 0"
 feeds = [frames(clip(14, mux=STATED + " -output_ts_offset 1000")),
          frames(clip(14, "-vf hflip,negate -c:v libx264 -preset ultrafast -g 30 -b:v 400k", STATED + " -output_ts_offset 5000"))]
-rig = Chain(input="rtp://127.0.0.1:5000", own_encoders=True)
+rig = Chain(input="rtp://127.0.0.1:5000")
 rig.add_standby()
 time.sleep(3)
 later(2 if CONTROL else 0.1, lambda: play(feeds[1], rtp(udp(5002), ssrc=8, first=30000)))

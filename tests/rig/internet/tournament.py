@@ -47,7 +47,7 @@ class Tournament(contextlib.ExitStack):
     node; it is the far end of an upload. With `lossy`, paths between regions lose 3 to 7%, with
     bursts, and those inside a region 1 to 2%. Every host but the first source has a drifting clock,
     and every host but the sources and `right_dates` a wrong date. With `second_leg_lag_s`, an RTP
-    input has two legs. With `own_encoders`, the sources state that theirs add no delay.
+    input has two legs.
     """
 
     def __init__(
@@ -63,7 +63,6 @@ class Tournament(contextlib.ExitStack):
         round_trips_ms: dict[tuple[str, str], tuple[int, int]] | None = None,
         second_leg_lag_s: float | None = None,
         right_dates: Sequence[str] = (),
-        own_encoders: bool = False,
     ) -> None:
         super().__init__()
         self._right_dates = {*sources, *right_dates}
@@ -77,7 +76,6 @@ class Tournament(contextlib.ExitStack):
         self.logs: dict[str, str] = {}  # Each node's, once the tournament is over.
         self.dir = Path(tempfile.mkdtemp(prefix="tournament-"))
         self._keys, self._latency_s, self._leg_lag_s = keys or {}, latency_s, second_leg_lag_s
-        self._own_encoders = own_encoders
         self._round_trips_ms = _ROUND_TRIP_MS | (round_trips_ms or {})
         self._draw = random.Random(SEED)
         self._probes: dict[str, Probe | ShapedProbe] = {}
@@ -209,7 +207,6 @@ class Tournament(contextlib.ExitStack):
             outputs = [f"udp://127.0.0.1:{ports.DECODER_PORT + offset}"]
             outputs += [f"rtp://127.0.0.1:{ports.RTP_PORT + offset}"] * rtp_out
             plan["feeds"][feed] = {"sources": self.sources, "input": inputs, "outputs": outputs}
-            plan["feeds"][feed] |= {"encoder_delay": "0 ms"} if self._own_encoders else {}
         for role, hosts in {"sources": self.sources, "relays": self.relays, "edges": self.edges}.items():
             plan[role] = {host: self._host_table(host, host in viewers) for host in hosts}
         return plan | ({"rights": rights} if rights else {})

@@ -18,8 +18,7 @@ class Chain:
     """The nodes listen on 7000 to 7002, with status on 7080 to 7082, and viewers on 8080.
 
     `source` adds lines to the source's file. `edits` replaces text in a node's file, and `prefixes`
-    has the words that a node runs under. `sink` is the edge's decoder, on port 6000. With
-    `own_encoders`, the sources state that theirs add no delay.
+    has the words that a node runs under. `sink` is the edge's decoder, on port 6000.
     """
 
     def __init__(
@@ -29,15 +28,13 @@ class Chain:
         source: str = "",
         edits: dict[str, dict[str, str]] | None = None,
         prefixes: dict[str, str] | None = None,
-        own_encoders: bool = False,
     ) -> None:
-        self._delay = 'encoder_delay = "0 ms"\n' if own_encoders else ""
         self._edits, self._prefixes = edits or {}, prefixes or {}
         self.sink = Sink(6000)
         self.nodes: dict[str, Process] = {}
         texts = {
             "source": f'listen = "127.0.0.1:7000"\ninput = {json.dumps(input)}\n'
-            f'join = ["127.0.0.1:7001"]\n{self._delay}{source}\n',
+            f'join = ["127.0.0.1:7001"]\n{source}\n',
             "relay": 'listen = "127.0.0.1:7001"\njoin = ["127.0.0.1:7000"]\n',
             "edge": 'listen = "127.0.0.1:7002"\njoin = ["127.0.0.1:7001"]\n'
             f'outputs = {json.dumps(["udp://127.0.0.1:6000", *outputs])}\n'
@@ -72,7 +69,6 @@ class Chain:
     def add_standby(self, input: str = "rtp://127.0.0.1:5002") -> None:
         """A second source, which listens on 7003, with status on 7090."""
         text = f'listen = "127.0.0.1:7003"\ninput = "{input}"\nstandby = true\n'
-        text += self._delay
         text += 'join = ["127.0.0.1:7000", "127.0.0.1:7001"]\n[status]\nlisten = 7090\n'
         self._admit("source", "standby", text)
         self.start("standby")
