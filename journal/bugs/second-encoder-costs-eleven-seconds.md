@@ -10,3 +10,6 @@
 The cost: an encoder that is slower than its `encoder_delay` says shows the difference again.
 
 **Test.** `AnEncoderOfUnstatedDelayCutsInAtTheFirstKeyframeAfterTheLease`, and the scripts `early-takeover-by-other-encoder-dark`, `deaf-leader-two-encoders`, `later-encoder-takes-over-late` and `upgrade-holds-standby-back`.
+
+**Sound alone** waited even with a stated delay, since two muxers cut the same sound into other frames, and no frame then matches. Snatches of the sound that its content picks now tell the two apart, once the standby has heard 11 s of the feed.
+A first try only shortened the wait for repeats. The standby then still waited for as long as its stamps seemed to lag, up to 9 s. The tests are `SoundMatch`, `OtherSound` and `lumpy-feed-no-takeover`.

@@ -164,7 +164,7 @@ TEST(LumpsOfSound, OneThatTheLeaderLosesUnnoticedIsNotPlayedTwiceOrOutOfTurn) {
   EXPECT_EQ(playback.missed, logged_gaps(site.edge));
 }
 
-TEST(OtherSound, AnotherEncoderWaitsOutTheGreatestLagSinceItMayBeAMuxerThatStampsAnew) {
+TEST(OtherSound, AnotherEncoderCutsInAsSoonAsTheLeaseAllows) {
   for (const Duration later : {-8s, -3s, 0s, 3s, 8s}) {
     SoundSite site(48ms, 0ms);
     site.standby.input = encode_sound(48ms, 2, kFirstStamp - later);
@@ -175,8 +175,7 @@ TEST(OtherSound, AnotherEncoderWaitsOutTheGreatestLagSinceItMayBeAMuxerThatStamp
     const auto cut = std::ranges::adjacent_find(played, std::not_equal_to{}, &Frame::epoch);
     ASSERT_NE(cut, played.end()) << to_ms(later);
     const Duration pause = cut[1]->capture - cut[0]->capture;
-    EXPECT_GT(pause, 10s) << to_ms(later);
-    EXPECT_LT(pause, 10s + kColdWait) << to_ms(later);
+    EXPECT_LT(pause, kColdWait) << to_ms(later);
     EXPECT_GT(logged_gaps(site.edge), 0) << to_ms(later);
   }
 }

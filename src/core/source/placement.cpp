@@ -56,6 +56,7 @@ void Placement::take_input() {
     const Intake::Piece& piece = intake_[next_serial_];
     if (piece.bytes.empty() || piece.is_slate) continue;
     if (piece.traits.is_flawed()) match_.note_flaw();
+    sound_.add_own(piece.capture, piece.bytes);
     input_.add({.number = next_serial_,
                 .time = piece.capture,
                 .id = identify(piece.bytes, piece.traits),
@@ -74,6 +75,7 @@ void Placement::add(const FramePtr& frame) {
   }
   if (frame->capture > slate_until_) keep(*frame, std::nullopt);
   if (frame->traits.is_flawed()) match_.note_flaw();
+  sound_.add_feeds(local(frame->capture), frame->bytes);
   enter(frame->epoch, frame->run,
         {.number = frame->number,
          .time = local(frame->capture),
@@ -244,6 +246,8 @@ std::vector<Placement::Sighting> Placement::compare(LocalTime now, FeedTime inpu
   compared_at_ = now;
   losses_.clear();
   if (!match_.pair && std::ranges::any_of(samples_, std::bind_front(&Placement::contradicts, this)))
+    match_.is_told_apart = true;
+  if (!match_.pair && !feed_.entries().empty() && sound_.is_told_apart(feed_.entries().back().time))
     match_.is_told_apart = true;
   match_ = lockstep::match(feed_, input_, match_);
   if (!may_share_pictures(feed_, input_, match_)) {

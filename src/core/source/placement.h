@@ -13,6 +13,7 @@
 #include "core/feed/signed_epoch.h"
 #include "core/ledger/match.h"
 #include "core/source/intake.h"
+#include "core/source/sound_match.h"
 
 namespace lockstep {
 
@@ -143,6 +144,7 @@ class Placement {
   Ledger before_slate_;
   Ledger input_;
   Match match_;
+  SoundMatch sound_;
   Frames frames_;
   /// Up to this one, frames are undamaged and their twins follow each other, so no loss lies there.
   FrameNumber settled_ = 0;
