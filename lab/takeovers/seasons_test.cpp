@@ -314,6 +314,15 @@ TEST_P(Seasons, HaveOneSignerAndRideOutOneFault) {
                season.relays.size());
 }
 
+TEST(Night, TheStandbyOutlivesTheFirstSourceAndOneOfTwoRelaysByASiteThatRuns) {
+  Season set(2);
+  set.network.run_for(kToSettle);
+  Set::stop(*set.sources[0]);
+  Set::stop(*set.relays[0]);
+  set.network.run_for(kToSettle);
+  EXPECT_TRUE(set.sources[1]->program->holds_lease()) << set.logs();
+}
+
 TEST(Rotation, OfOneSourcesKeyDoesNotFreeTheOtherInASplit) {
   for (size_t rotated = 0; rotated < 2; ++rotated) {
     Season set(2);

@@ -66,7 +66,8 @@ struct LeaseBallot {
   std::uint64_t spares_until = 0;
   /// From a source: it could forget this vote in a restart.
   bool is_provisional = false;
-  /// From a source: its release goes by LeaseRoll::does_half_hold_fence.
+  /// From a source: its release goes by LeaseRoll::does_half_hold_fence, and calls seats on their
+  /// links.
   bool knows_half = false;
   /// From a source: it is not the feed's first.
   bool is_standby = false;

@@ -7,6 +7,8 @@ namespace {
 
 /// A call and its ballot may both be lost, so a round comes twice in a voter's own interval.
 constexpr Duration kIdleRoundEvery = kIdleVoteEvery / 2;
+/// A link outlasts its host by a while, so some may not answer.
+constexpr std::ptrdiff_t kAskedToBreakTies = 4;
 
 bool is_counted(const LeasePapers& papers, NodeId node) {
   const auto seats = [node](const auto& roll) { return roll && roll->body.seats(seat_of(node)); };
@@ -39,7 +41,14 @@ void add_seated(std::vector<NodeId>& found, const std::vector<NodeId>& linked,
 
 }  // namespace
 
-std::vector<NodeId> RollCall::wanted(bool is_apart, const Caller& caller) const {
+bool RollCall::has_taker(LocalTime since) const {
+  return std::ranges::any_of(voters_, [&](const auto& entry) {
+    return entry.second.routed_at >= since &&
+           std::ranges::binary_search(papers_.roll->body.edges, seat_of(entry.first));
+  });
+}
+
+std::vector<NodeId> RollCall::wanted(LocalTime overdue, bool is_apart, const Caller& caller) const {
   std::vector<NodeId> found;
   const auto& [relays, edges] = caller.linked;
   if (is_apart) {
@@ -54,9 +63,16 @@ std::vector<NodeId> RollCall::wanted(bool is_apart, const Caller& caller) const 
   const std::ptrdiff_t seats = papers_.roll ? std::ssize(papers_.roll->body) : 0;
   add_candidates(found, relays, papers_, std::ptrdiff_t{Candidates::kMostRelays} - relay_seats,
                  [](NodeId /*relay*/) { return true; });
-  if (relay_seats < 2)
+  if (relay_seats < 2) {
     add_candidates(found, edges, papers_, std::ptrdiff_t{Candidates::kSeats} - seats,
                    caller.may_know);
+  } else if (relay_seats % 2 == 0 && seats == relay_seats) {
+    add_candidates(found, edges, papers_, kAskedToBreakTies, caller.may_know);
+  } else if (relay_seats % 2 == 0 && !has_taker(overdue)) {
+    const size_t most = found.size() + 1;
+    add_seated(found, edges, papers_.roll->body.edges);
+    found.resize(std::min(found.size(), most));
+  }
   return found;
 }
 
@@ -82,7 +98,7 @@ void RollCall::call(LocalTime now, const Call& call, Leave leave, const Caller& 
   std::erase_if(voters_, [&](const auto& entry) {
     return std::max(entry.second.routed_at, entry.second.called_at) < now - kLongestTerm;
   });
-  for (const NodeId node : wanted(call.is_apart, caller)) {
+  for (const NodeId node : wanted(overdue, call.is_apart, caller)) {
     if (Voter& voter = voters_[node]; voter.routed_at < overdue) call_on(node, voter);
   }
 }

@@ -5,7 +5,8 @@
 //
 // While the sources are apart, that is every seat. While they are in touch it is the relays, so
 // that the roll follows the hosts that run. Sites are switched off between matches, so idle edges
-// are called only if there are too few relays to outlive the death of one.
+// are called only if there are too few relays to outlive the death of one. But one of them breaks
+// the tie between an even number of relays, since a source and a relay may share their power.
 
 #include <functional>
 
@@ -49,7 +50,10 @@ class RollCall {
     std::optional<Briefing> due;
   };
 
-  [[nodiscard]] std::vector<NodeId> wanted(bool is_apart, const Caller& caller) const;
+  /// Whether a seated edge has voted through the feed since then.
+  [[nodiscard]] bool has_taker(LocalTime since) const;
+  [[nodiscard]] std::vector<NodeId> wanted(LocalTime overdue, bool is_apart,
+                                           const Caller& caller) const;
 
   const LeasePapers& papers_;
   std::map<NodeId, Voter> voters_;

@@ -75,7 +75,10 @@ bool Voting::follows_other_than(LocalTime now, NodeId source) const {
 
 void Voting::call_by_link(LocalTime now, const RollCall::Caller& caller) {
   const Call* call = context_.leading ? lease_.last_call() : nullptr;
-  if (call != nullptr && (papers_.roll || !lease_.sources_in_touch(now).empty()))
+  // A source of 0.5.0 calls nobody on a link, and could not be elected by seats that answer only
+  // there.
+  if (call != nullptr && (papers_.roll || !lease_.sources_in_touch(now).empty()) &&
+      (call->is_apart || lease_.do_all_know_half(now)))
     roll_call_.call(now, *call, context_.feed.beacon().leave, caller);
 }
 
@@ -152,7 +155,10 @@ void Voting::heed(LocalTime now, const Fates& fates) {
   }
   lease_.set_gone(std::move(gone));
   if (context_.links.is_revoked(context_.links.credentials().certificate)) return;
-  if (papers_.roll->body.sources.size() > 1 && !lease_.is_stranger() && !lease_.is_needed()) {
+  // A later plan may bring back one that has left, which must not then be on the roll.
+  const bool has_others =
+      lease_.is_stranger() ? context_.leading : papers_.roll->body.sources.size() > 1;
+  if (has_others && !lease_.is_needed()) {
     go_on_alone();
   } else if (is_orphan) {
     // No node would take it from a revoked author.

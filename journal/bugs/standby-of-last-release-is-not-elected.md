@@ -1,0 +1,11 @@
+# In the middle of an upgrade, a standby on 0.5.0 could not be elected
+
+**Found by.** An independent check of the [standing seats](../standing-seats.md), on real processes.
+
+**How it showed.** After the upgraded leader died, a site played 0 of 750 pictures. Either release alone passed.
+
+**Cause.** The leader seated idle hosts, which answer only calls on their links. 0.5.0 makes none.
+
+**Fix.** While the sources are in touch, nobody is called that way until every source has the new release.
+
+**Test.** The script `lease/standby-of-last-release-is-not-elected`.
