@@ -41,6 +41,7 @@ void Hellos::send(LocalTime now, const NodeSettings& settings, bool is_draining)
     if (now < server.sent_at + every && !has_news) continue;
     server.sent_at = now;
     if (peer->role() == Role::kSource) {
+      hello.keeps_seats = true;
       hello.contacts = contacts_for(*peer, servers);
       hello.date_nearby = median_of(links_.peer_dates(now, peer->id));
       hello.announcement = {
@@ -98,6 +99,10 @@ std::vector<Hello::Reach> Hellos::reach_for(NodeId peer) const {
   return reach;
 }
 
+bool Hellos::do_all_keep_seats() const {
+  return std::ranges::all_of(servers_, [](const auto& entry) { return entry.second.keeps_seats; });
+}
+
 bool Hellos::is_in_reach(const std::string& feed) const {
   return std::ranges::any_of(servers_,
                              [&](const auto& entry) { return entry.second.reaches(feed); });
@@ -143,6 +148,7 @@ bool Hellos::receive(LocalTime now, const Peer& from, const Hello& hello) {
   }
   if (role() != Role::kSource) return true;
   servers_[from.id].date_at_zero = hello.date_nearby - now.time_since_epoch();
+  servers_[from.id].keeps_seats = hello.keeps_seats;
   size_t dialled = 0;
   for (const Hello::Contact& contact : hello.contacts) {
     if (links_.find(contact.id) == nullptr && ++dialled <= kContactsDialled) {

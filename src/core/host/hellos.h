@@ -29,6 +29,8 @@ class Hellos {
   [[nodiscard]] bool is_in_reach(const std::string& feed) const;
   /// At a source: the date that each server's peers have.
   [[nodiscard]] std::vector<UtcTime> dates_nearby(LocalTime now) const;
+  /// At a source: whether no linked server has said otherwise; see Hello.
+  [[nodiscard]] bool do_all_keep_seats() const;
 
  private:
   struct Server {
@@ -37,6 +39,7 @@ class Hellos {
     size_t feeds_sent = 0;
     /// Its `date_nearby`, less local time.
     std::optional<UtcTime> date_at_zero;
+    bool keeps_seats = true;
     RateLimit received{25ms, 40};
     std::vector<Hello::Reach> reach;
 

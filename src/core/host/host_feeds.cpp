@@ -242,7 +242,7 @@ void Host::State::tick(LocalTime now) {
     hellos_.send(now, settings_, draining_);
   }
   if (role() == Role::kSource) review_shortlists(now);
-  seats_.tick(now);
+  seats_.tick(now, hellos_.do_all_keep_seats());
   if (memory_.review(now, links_.credentials().certificate, feeds_)) {
     for (const auto& [name, feed] : feeds_) feed->node.set_join(contacts());
   }

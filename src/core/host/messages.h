@@ -128,9 +128,12 @@ struct Hello {
   Announcement announcement;
   /// For a source: the median of the dates of the sender's other peers. See SourceDate.
   UtcTime date_nearby{};
+  /// Its release votes on feeds that it has closed, as 0.5.0 does not.
+  bool keeps_seats = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.feeds, self.contacts, self.announcement, self.date_nearby);
+    return std::tie(self.feeds, self.contacts, self.announcement, self.date_nearby,
+                    self.keeps_seats);
   }
 };
 

@@ -70,10 +70,10 @@ void Seats::feed_closing(LocalTime now, Node& node) {
   }
 }
 
-void Seats::tick(LocalTime now) {
+void Seats::tick(LocalTime now, bool may_seat_idle) {
   if (links_.credentials().certificate.role == Role::kSource) {
     tell_fates(now);
-    call_rolls(now);
+    call_rolls(now, may_seat_idle);
   }
   store();
   std::erase_if(held_, [&](const auto& entry) {
@@ -107,7 +107,7 @@ void Seats::tell_fates(LocalTime now) {
     feed->node.voting().heed(now, {is_revoked, std::bind_front(has_left, std::cref(name))});
 }
 
-void Seats::call_rolls(LocalTime now) {
+void Seats::call_rolls(LocalTime now, bool may_seat_idle) {
   RollCall::Linked linked;
   for (const Peer* peer : links_.peers()) {
     if (peer->role() != Role::kSource)
@@ -127,6 +127,7 @@ void Seats::call_rolls(LocalTime now) {
     voting.call_by_link(
         now,
         {.linked = linked,
+         .may_seat_idle = may_seat_idle,
          .may_know = [&](NodeId edge) { return control_.rights().allows(edge, name, {}); },
          .take_room_for_roll = [&](NodeId to) { return ++rolls[to] <= kRollsInATick; },
          .send = [&](NodeId to, LinkCall call) { calls[to].push_back({tag, std::move(call)}); }});

@@ -26,7 +26,8 @@ class Seats {
   void feed_closing(LocalTime now, Node& node);
   /// Of HostMessage::kCalls, kBallots or kWake.
   void handle_message(LocalTime now, const Peer& from, ByteView message);
-  void tick(LocalTime now);
+  /// `may_seat_idle` is as in a RollCall::Caller.
+  void tick(LocalTime now, bool may_seat_idle);
 
   /// Takes up the papers in the memory.
   void recall();
@@ -51,7 +52,7 @@ class Seats {
   void answer_calls(LocalTime now, const Peer& source, ByteView body);
   void count_ballots(LocalTime now, const Peer& voter, ByteView body);
   void tell_fates(LocalTime now);
-  void call_rolls(LocalTime now);
+  void call_rolls(LocalTime now, bool may_seat_idle);
 
   Links& links_;
   PeerFeeds& peer_feeds_;

@@ -26,6 +26,9 @@ class RollCall {
   /// What the host does for one feed's calls.
   struct Caller {
     const Linked& linked;
+    /// No server runs 0.5.0. Such a source could not be elected by seats that answer only on their
+    /// links, and such a relay would lose its seat to them.
+    bool may_seat_idle = false;
     /// A call names the feed, which is no business of an edge that never has a right to it.
     std::function<bool(NodeId edge)> may_know;
     /// A roll is large, and takes time to check. Returns false if that link has had its share.

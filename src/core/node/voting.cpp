@@ -75,10 +75,8 @@ bool Voting::follows_other_than(LocalTime now, NodeId source) const {
 
 void Voting::call_by_link(LocalTime now, const RollCall::Caller& caller) {
   const Call* call = context_.leading ? lease_.last_call() : nullptr;
-  // A source of 0.5.0 calls nobody on a link, and could not be elected by seats that answer only
-  // there.
   if (call != nullptr && (papers_.roll || !lease_.sources_in_touch(now).empty()) &&
-      (call->is_apart || lease_.do_all_know_half(now)))
+      (call->is_apart || (caller.may_seat_idle && lease_.do_all_know_half(now))))
     roll_call_.call(now, *call, context_.feed.beacon().leave, caller);
 }
 
