@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "lab/check/log_line.h"
 #include "lab/sim/test_seeds.h"
 
 namespace lockstep::lab {
@@ -95,15 +96,29 @@ TEST(Lease, EdgesThatReachNoSourceVoteThroughTheRelayThatIsLeft) {
 }
 
 // The votes take up to 400 ms, and a frame that waited for them would have no time for a repair.
+// The spares before its epoch need no votes, and on such paths some are lost in one world of ten.
 TEST(Lease, AHotStandbyDoesNotPauseForItsElection) {
   std::uint64_t missed = 0;
   for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
     Random random(mix(seed));
     const std::string fault = fmt::format("fault=[{{at_s={:.2f}, do='{}', node='source'}}]",
                                           random.between(0, 1), seed % 2 == 0 ? "kill" : "mute");
-    missed += simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/far-voters.toml",
-                                           {fmt::format("seed={}", seed), fault})))
-                  .missed;
+    LogLine successor;
+    std::map<NodeIndex, FrameNumber> next;
+    const auto note_epoch = [&](TrueTime /*when*/, NodeIndex /*node*/, const Event& event) {
+      if (event.name != "epoch") return;
+      successor = LogLine::from(event);
+      next.clear();
+    };
+    const auto count = [&](TrueTime /*when*/, NodeIndex edge, size_t /*feed*/, const Frame& frame) {
+      if (frame.epoch != successor.epoch || successor.first == 0) return;
+      FrameNumber& due = next.try_emplace(edge, successor.first).first->second;
+      missed += frame.number - std::exchange(due, frame.number + 1);
+    };
+    simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/far-voters.toml",
+                                 {fmt::format("seed={}", seed), fault})),
+             {.on_event = note_epoch, .on_frame = count});
+    EXPECT_EQ(next.size(), 3) << seed;
   }
   EXPECT_LT(missed, 10);
 }

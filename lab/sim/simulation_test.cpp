@@ -181,13 +181,15 @@ TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
 
 TEST(Scenarios, ARestartedLeaderSoonTakesOverFromAnUnderstudyThatIsCutOff) {
   Scenario scenario = parse_scenario(random_world("takeover", 9600017, Lines::kReal), "takeover");
-  // Only the understudy has the frame in which the leader starts, and is cut off just as it would
-  // send that as a spare. A frame later, chance has no part.
-  const Report racing = kept(World(scenario));
-  EXPECT_LE(racing.missed_at_worst_edge, 1) << to_text(racing);
-  const auto cut = std::ranges::find_if(scenario.faults, [](const FaultSpec& fault) {
-    return fault.node == "source" && std::chrono::abs(fault.begin - TrueTime{31459ms}) < 1ms;
-  });
+  // Two of its cuts come within milliseconds of a message that decides the rest. One can keep the
+  // standby from ever leading. The other can stop the spare of the frame in which that restarts.
+  const auto is_cut_at = [](Duration time) {
+    return [time](const FaultSpec& fault) {
+      return fault.node == "source" && std::chrono::abs(fault.begin - TrueTime{time}) < 1ms;
+    };
+  };
+  ASSERT_EQ(std::erase_if(scenario.faults, is_cut_at(20857ms)), 1);
+  const auto cut = std::ranges::find_if(scenario.faults, is_cut_at(31459ms));
   ASSERT_NE(cut, scenario.faults.end());
   cut->begin += 40ms;
   const Report report = kept(World(scenario));

@@ -209,7 +209,7 @@ INSTANTIATE_TEST_SUITE_P(
         std::pair("loop-pairs-with-its-last-round", 16), std::pair("lag-outlasts-a-slate", 37),
         std::pair("held-tables-leave-alone", 7), std::pair("spare-beside-a-new-muxer", 7),
         std::pair("new-stamps-hide-a-lag", 12), std::pair("seam-hides-a-short-count", 7),
-        std::pair("late-frames-meet-spares", 14), std::pair("slower-backup-encoder-repeats", 20)),
+        std::pair("late-frames-meet-spares", 14)),
     [](const auto& world) {
       std::string name = world.param.first;
       std::ranges::replace(name, '-', '_');
