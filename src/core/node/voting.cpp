@@ -138,16 +138,18 @@ void Voting::heed(LocalTime now, const Fates& fates) {
   }
   // One that has left may not know it, so it must first be unable to win most of the seats. A
   // source that is new to the feed has only the plan's word to go by.
-  const bool holds_it_off = (papers_.is_fenced || papers_.is_overridden) && lease_.horizon(now) &&
-                            lease_.sources_in_touch(now).empty();
-  const bool can_dismiss = holds_it_off || lease_.is_stranger();
+  const bool holds_it_off = (papers_.is_fenced || papers_.is_overridden) && lease_.horizon(now);
+  const std::vector<NodeId> in_touch = lease_.sources_in_touch(now);
+  const auto can_dismiss = [&](NodeId source) {
+    return source != context_.self && std::ranges::count(in_touch, source) == 0 &&
+           (holds_it_off || lease_.is_stranger());
+  };
   std::set<NodeId> gone;
   for (const auto* roll : {&papers_.previous, &papers_.roll}) {
     if (!*roll) continue;
     for (const LeaseRoll::Source& source : (*roll)->body.sources) {
       gone.erase(source.id());
-      if (fates.is_revoked(source) ||
-          (can_dismiss && source.id() != context_.self && fates.has_left(source)))
+      if (fates.is_revoked(source) || (can_dismiss(source.id()) && fates.has_left(source)))
         gone.insert(source.id());
     }
   }
