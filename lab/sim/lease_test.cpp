@@ -96,8 +96,21 @@ TEST(Lease, EdgesThatReachNoSourceVoteThroughTheRelayThatIsLeft) {
 }
 
 // The votes take up to 400 ms, and a frame that waited for them would have no time for a repair.
-// The spares before its epoch need no votes, and on such paths some are lost in one world of ten.
 TEST(Lease, AHotStandbyDoesNotPauseForItsElection) {
+  std::uint64_t missed = 0;
+  for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
+    Random random(mix(seed));
+    const std::string fault = fmt::format("fault=[{{at_s={:.2f}, do='{}', node='source'}}]",
+                                          random.between(0, 1), seed % 2 == 0 ? "kill" : "mute");
+    missed += simulate(World(load_scenario(LOCKSTEP_SOURCE_DIR "/scenarios/found/far-voters.toml",
+                                           {fmt::format("seed={}", seed), fault})))
+                  .missed;
+  }
+  EXPECT_LT(missed, 10);
+}
+
+// The spares before its epoch need no votes, and on such paths some are lost in one world of ten.
+TEST(Lease, AHotStandbysOwnEpochIsPlayedWhole) {
   std::uint64_t missed = 0;
   for (int seed = 1; seed <= seeds_to_run(6); ++seed) {
     Random random(mix(seed));

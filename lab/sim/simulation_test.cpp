@@ -180,6 +180,12 @@ TEST(Scenarios, ManyFeedsOnScarceLinesStayExact) {
 }
 
 TEST(Scenarios, ARestartedLeaderSoonTakesOverFromAnUnderstudyThatIsCutOff) {
+  const Report report =
+      kept(World(parse_scenario(random_world("takeover", 9600017, Lines::kReal), "takeover")));
+  EXPECT_EQ(report.missed, 0) << to_text(report);
+}
+
+TEST(Scenarios, ALeaderThatRestartsQuicklyWaitsForNoVoteOfItsOwn) {
   Scenario scenario = parse_scenario(random_world("takeover", 9600017, Lines::kReal), "takeover");
   // Two of its cuts come within milliseconds of a message that decides the rest. One can keep the
   // standby from ever leading. The other can stop the spare of the frame in which that restarts.

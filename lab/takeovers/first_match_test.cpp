@@ -155,6 +155,7 @@ TEST(IdleSet, NeedsTheOverrideIfTheFirstSourceHasNeverBeenHeard) {
   set.begin_match();
   set.network.run_for(9s);
   EXPECT_FALSE(set.all_play());
+  EXPECT_EQ(set.standby.count("no_lease"), 1) << set.standby.log();
   EXPECT_THAT(set.standby.log(), testing::HasSubstr("yet to meet"));
   ASSERT_TRUE(set.standby.node.feed()->override_lease(set.network.now));
   set.network.run_for(3s);
