@@ -51,6 +51,7 @@ When a leader is lost at night, its relays open each feed for a minute. A standb
   In the one such loss of 391 that was traced, the restart took 383 ms, but the last beacon that the source found was 145 ms older than its death. So a quick restart now has 0.6 s, and votes are provisional for 0.1 s more.
   Its own seed also turns on one spare that leaves as its source is cut off, and a later draw lost another race, after which the standby never led. Its test was changed for a while, and is as it was again. A second test runs that world without the two races. With twelve, `feeds` 5 missed in one before, and in two after. Its own seed failed at one step, and passed at the next by no merit.
 - **So did a third, at another change of traffic.** In 24 seeds of `found/far-voters`, 0.5.0 misses 59 frames in two, and this 40 in three. In the seed that failed, all were spares from before the successor's epoch. A second test counts only that epoch's frames.
+- Those two tests still fail, and are marked as open.
 - Of 1,000 seasons from seed 1000, at the first commit, none had two signers. Seven were dark. Five of those were read, and were of the kinds below, or followed a revocation of the only running source's key.
 
 ## Left
