@@ -33,6 +33,9 @@ class ContentWatch {
     void handle_restart(LocalTime now, InputSender sender) override;
     void expect_hidden_loss() override { next_.expect_hidden_loss(); }
     void expect_more(LocalTime by) override { next_.expect_more(by); }
+    [[nodiscard]] LocalTime borrowed_until(LocalTime now) const override {
+      return next_.borrowed_until(now);
+    }
     void handle_legs(std::vector<LegStatus> legs) override { next_.handle_legs(std::move(legs)); }
 
    private:

@@ -38,6 +38,7 @@ class ContentWatchTest : public testing::Test, public EventSink, public InputSin
   void handle_loss(LocalTime /*now*/, size_t /*most_bytes*/) override {}
   void handle_restart(LocalTime /*now*/, InputSender /*sender*/) override {}
   void handle_legs(std::vector<LegStatus> /*legs*/) override {}
+  [[nodiscard]] LocalTime borrowed_until(LocalTime asked) const override { return asked - 1s; }
 
   void send(ts::Pid pid, const Bytes& section, int times = 10) {
     Bytes packets;
@@ -66,6 +67,10 @@ class ContentWatchTest : public testing::Test, public EventSink, public InputSin
   std::vector<std::string> lines;
   size_t passed = 0;
 };
+
+TEST_F(ContentWatchTest, TheLegsHearOfALoanThroughTheTap) {
+  EXPECT_EQ(ContentWatch::Tap(watch, *this).borrowed_until(now), now - 1s);
+}
 
 TEST_F(ContentWatchTest, ASlateWithOtherTracksRaisesNoAlarm) {
   run_for(3s, english + spanish);
