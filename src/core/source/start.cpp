@@ -1,5 +1,8 @@
 #include "core/source/start.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "core/ts/lead_in.h"
 #include "core/ts/picture_stamp.h"
 
@@ -71,7 +74,8 @@ class Finder {
 
   [[nodiscard]] std::optional<Start> go_past_tip() const {
     const bool follows_slate = placement_.ends_in_slate();
-    const bool is_cut = follows_slate || (has_begun(reached_) && !is_level_ && !previous_.is_own);
+    const bool is_cut = follows_slate || (has_begun(reached_) && !previous_.is_own &&
+                                          (!is_level_ || has_left_feed()));
     // A source that has restarted may itself have signed more than its side of a split has heard.
     const LocalTime horizon = is_cut || !is_level_ ? previous_.not_before : kLongAgo;
     const Duration backlog = previous_.has_legs ? Ledger::kMemory : kLongestBacklog;
@@ -99,6 +103,17 @@ class Finder {
   }
 
  private:
+  /// Whether our input has gone over to another stream, as by a cut to a backup leg, while the feed
+  /// went on. Its last equal picture may be recent, but that stream's first keyframe has passed.
+  [[nodiscard]] bool has_left_feed() const {
+    const std::optional<Match::Pair>& pair = placement_.match().pair;
+    const std::optional<Intake::Serial> unaired = placement_.first_unaired();
+    const Ledger& own = placement_.input();
+    return pair && unaired &&
+           std::any_of(own.from(pair->copy + 1), own.from(*unaired),
+                       std::mem_fn(&Ledger::Entry::is_seam));
+  }
+
   /// Numbers are left for the pictures that nobody carried, so that edges account for them. If the
   /// last source had no input, the encoder may have paused, so only what we have seen counts.
   [[nodiscard]] Start after_gap(Start start) const {

@@ -279,6 +279,32 @@ TEST_F(StartTest, AnotherEncoderWaitsForAKeyframeAndLeavesAGap) {
   EXPECT_GT(start.first_number, kFirstNumber + start.first_serial);
 }
 
+TEST_F(StartTest, SoDoesALevelInputThatHasJustGoneOverToOne) {
+  const std::vector<Bytes> main = ts::TestStream({.seed = 1}).frames(60);
+  const std::vector<Bytes> backup =
+      ts::TestStream({.first_dts = 500 * ts::kTicksPerSecond, .seed = 2}).frames(45);
+  for (const int backup_from : {35, 65}) {
+    Intake own;
+    Placement place(own);
+    for (int at = 0; at < 20; ++at) take_in(own, LocalTime{at * kFrameTime}, main[at]);
+    for (int at = backup_from; at < 80; ++at)
+      take_in(own, LocalTime{at * kFrameTime}, backup[at - backup_from]);
+    for (int at = 0; at < 60; ++at) {
+      place.add(std::make_shared<Frame>(Frame{.number = kFirstNumber + at,
+                                              .capture = kZero + at * kFrameTime,
+                                              .latency = 1200ms,
+                                              .bytes = main[at]}));
+    }
+    place.take_input();
+    place.compare(LocalTime{1600ms}, kZero, /*at_once=*/true);
+    ASSERT_TRUE(place.is_placed());
+    const std::optional<Start> start =
+        find_start(own, place, {.beacon = last}, kZero + 1600ms, kZero, Way::kOnward);
+    // One that comes after the feed's end starts with its own first picture.
+    EXPECT_EQ(start.value().is_cut, backup_from < 60) << backup_from;
+  }
+}
+
 TEST_F(StartTest, FramesFromWhileOurInputWasOutSayNothingOfTheirEncoder) {
   for (int at = 49; at < 70; ++at) leader_sent(at, at);
   for (int at = 70; at < 100; ++at)
