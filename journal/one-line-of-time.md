@@ -46,4 +46,4 @@ The same wait lets a new sender's first frames be dated backwards.
 A sender's first frames keep their arrivals if they are up to 20 ms behind, since they may be second fields. So a cut to a leg at the very end of its hold-up played one frame 15 ms late (`splits` 189).
 
 libx264 with look-ahead at a variable rate falls seconds behind its stamps in each still, and lost up to 44 of 420 pictures on real processes, which used to play late.
-Its arrivals are those of a line that is swamped and then drains. No cure was tried.
+Its arrivals are those of a line that is swamped and then drains, and [no rule was found](look-ahead-at-a-variable-rate.md) that tells the two apart in time.
