@@ -86,6 +86,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The framer says only what it is sure of](sure-counts.md)
 - [The wrong worlds that the rewrite left](wrong-worlds-traced.md)
 - [A sweep after the lease: `takeover` and `mixed`](sweep-after-the-lease-takeovers.md)
+- [An encoder that looks ahead at a variable rate still loses pictures](look-ahead-at-a-variable-rate.md)
+- [A frame's time is its place on the input's line, not its arrival](one-line-of-time.md)
 
 ## Two sources
 
@@ -109,6 +111,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The leader alone places a slate, after the framer](slate-at-the-leader.md)
 - [Who may leave the feed's times in a split, and holes that no gap covers](splits-by-relays.md)
 - [Explicit states in `Source`, and why a loan is no leg](source-states.md)
+- [One ranking of the two sources](one-ranking.md)
+- [A seat belongs to a host](standing-seats.md)
 
 ## RTP and HLS numbers
 
@@ -157,6 +161,8 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Requests and their callers](requests-and-their-callers.md)
 - [A schedule whose past does not change](schedule.md)
 - [Which server may answer](who-may-answer.md)
+- [What follows from a right comes from the table in force](one-table-in-force.md)
+- [Work on the log leaves the feeds' turn](work-aside.md)
 
 ## Hosts and takers
 
@@ -187,6 +193,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [One page for each cause](paging.md)
 - [One judgement of readiness, and a status that says only what it has seen](one-status.md)
 - [Black, frozen and silent, from samples](content-checks.md)
+- [Blame by record](blame-by-record.md)
 
 ## CPU and scale
 
@@ -248,6 +255,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [Wrong pictures, traced](wrong-pictures-traced.md)
 - [The lease and lent clocks on real processes](lease-and-lent-clocks-on-real-processes.md)
 - [First rolls, and votes that a restart forgets](first-rolls-and-forgotten-votes.md)
+- [The open simulations after the mends of 0.5.0](open-simulations-recounted.md)
 
 ## The manual
 

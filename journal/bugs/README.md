@@ -671,3 +671,117 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [forbidden-slate-airs-match](forbidden-slate-airs-match.md)
 - [rename-heard-late-is-billed-twice](rename-heard-late-is-billed-twice.md)
 - [first-wait-counted-when-right-returns](first-wait-counted-when-right-returns.md)
+
+## Found in 0.5.0 or its mends, by name
+
+- [apply-gives-back-what-was-withdrawn](apply-gives-back-what-was-withdrawn.md)
+- [apply-with-idle-feeds-darkens-edge](apply-with-idle-feeds-darkens-edge.md)
+- [applys-advice-undoes-commands](applys-advice-undoes-commands.md)
+- [backup-across-midnight-is-edited](backup-across-midnight-is-edited.md)
+- [backup-cuts-in-after-a-loan](backup-cuts-in-after-a-loan.md)
+- [by-name-time-has-wrong-ends](by-name-time-has-wrong-ends.md)
+- [cut-beside-a-loan](cut-beside-a-loan.md)
+- [deaf-hub-is-theirs](deaf-hub-is-theirs.md)
+- [edge-that-boots-later-steps-rtp-back](edge-that-boots-later-steps-rtp-back.md)
+- [empty-datagrams-starve-an-input](empty-datagrams-starve-an-input.md)
+- [encoder-pauses-double-sources-traffic](encoder-pauses-double-sources-traffic.md)
+- [enrolled-host-of-large-plan-stays-dark](enrolled-host-of-large-plan-stays-dark.md)
+- [enrolled-site-signs-with-first-key](enrolled-site-signs-with-first-key.md)
+- [expired-api-misses-its-revocation](expired-api-misses-its-revocation.md)
+- [fence-outlasts-meeting-overnight](fence-outlasts-meeting-overnight.md)
+- [final-statement-changes-later](final-statement-changes-later.md)
+- [first-source-and-relay-lost-overnight](first-source-and-relay-lost-overnight.md)
+- [first-source-in-maintenance-overnight](first-source-in-maintenance-overnight.md)
+- [former-source-as-standby-darkens-feed](former-source-as-standby-darkens-feed.md)
+- [former-standby-freezes-roll](former-standby-freezes-roll.md)
+- [freeze-after-thaw-costs-a-second](freeze-after-thaw-costs-a-second.md)
+- [full-disk-deletes-no-old-day](full-disk-deletes-no-old-day.md)
+- [grant-in-large-plan-stays-dark](grant-in-large-plan-stays-dark.md)
+- [grant-that-has-ended-says-done](grant-that-has-ended-says-done.md)
+- [held-up-frames-play-late](held-up-frames-play-late.md)
+- [hub-lacks-its-takers-right](hub-lacks-its-takers-right.md)
+- [keyless-callers-fill-the-tunnel](keyless-callers-fill-the-tunnel.md)
+- [large-hub-eats-its-memory](large-hub-eats-its-memory.md)
+- [last-right-opens-every-feed](last-right-opens-every-feed.md)
+- [later-site-is-billed-for-earlier-outage](later-site-is-billed-for-earlier-outage.md)
+- [learned-fec-delay-leaves-standby-cold](learned-fec-delay-leaves-standby-cold.md)
+- [legs-come-up-together](legs-come-up-together.md)
+- [long-log-ends-emptied-server](long-log-ends-emptied-server.md)
+- [long-srt-latency-loses-matchs-last-entry](long-srt-latency-loses-matchs-last-entry.md)
+- [long-votes-forgotten-at-restart](long-votes-forgotten-at-restart.md)
+- [loop-after-a-leap-ahead](loop-after-a-leap-ahead.md)
+- [lost-disks-drop-grant-unseen](lost-disks-drop-grant-unseen.md)
+- [many-short-rights-go-unbilled](many-short-rights-go-unbilled.md)
+- [margins-after-a-cut-step-rtp-back](margins-after-a-cut-step-rtp-back.md)
+- [moved-match-overlaps-unseen](moved-match-overlaps-unseen.md)
+- [new-rights-end-every-server](new-rights-end-every-server.md)
+- [old-edge-cannot-vote-and-goes-dark](old-edge-cannot-vote-and-goes-dark.md)
+- [old-srt-caller-needs-no-passphrase](old-srt-caller-needs-no-passphrase.md)
+- [older-settings-shorten-keep-records](older-settings-shorten-keep-records.md)
+- [outage-is-billed-as-standby](outage-is-billed-as-standby.md)
+- [pause-before-slate-is-not-owed](pause-before-slate-is-not-owed.md)
+- [power-cut-bills-cut-off-site-twice](power-cut-bills-cut-off-site-twice.md)
+- [power-cut-logs-damage-that-never-was](power-cut-logs-damage-that-never-was.md)
+- [power-cut-parts-twins-rtp](power-cut-parts-twins-rtp.md)
+- [receiver-before-grant-is-refused](receiver-before-grant-is-refused.md)
+- [refused-callers-swell-the-hub](refused-callers-swell-the-hub.md)
+- [refused-rights-end-server](refused-rights-end-server.md)
+- [relay-death-in-maintenance-darkens-all](relay-death-in-maintenance-darkens-all.md)
+- [relays-api-signs-with-another-key](relays-api-signs-with-another-key.md)
+- [removed-relay-keeps-its-seat](removed-relay-keeps-its-seat.md)
+- [renamed-match-forgets-its-end](renamed-match-forgets-its-end.md)
+- [renewed-right-sheds-feeds](renewed-right-sheds-feeds.md)
+- [replaced-source-voids-roll](replaced-source-voids-roll.md)
+- [restart-copies-record-again](restart-copies-record-again.md)
+- [restart-empties-simple-rist-receiver](restart-empties-simple-rist-receiver.md)
+- [restarted-cold-pair-turns-rtp-back](restarted-cold-pair-turns-rtp-back.md)
+- [restarted-standby-never-brings-pictures](restarted-standby-never-brings-pictures.md)
+- [retention-beside-backup-is-edited](retention-beside-backup-is-edited.md)
+- [returned-standby-takes-over-cold](returned-standby-takes-over-cold.md)
+- [returning-site-brings-back-old-roll](returning-site-brings-back-old-roll.md)
+- [returning-source-bills-played-frames](returning-source-bills-played-frames.md)
+- [revocation-by-root-stops-later-ones](revocation-by-root-stops-later-ones.md)
+- [revoked-holders-know-new-passphrases](revoked-holders-know-new-passphrases.md)
+- [right-just-after-match-bills-site-as-down](right-just-after-match-bills-site-as-down.md)
+- [right-that-returns-still-hangs-up](right-that-returns-still-hangs-up.md)
+- [rist-group-on-dead-interface-is-billed-as-played](rist-group-on-dead-interface-is-billed-as-played.md)
+- [rist-input-airs-other-virtual-port](rist-input-airs-other-virtual-port.md)
+- [rist-outage-is-billed-as-played](rist-outage-is-billed-as-played.md)
+- [rotated-key-frees-other-source](rotated-key-frees-other-source.md)
+- [second-encoder-costs-eleven-seconds](second-encoder-costs-eleven-seconds.md)
+- [silent-channel-is-reported-as-down](silent-channel-is-reported-as-down.md)
+- [slate-for-unknown-feed-says-done](slate-for-unknown-feed-says-done.md)
+- [slot-moves-with-a-match](slot-moves-with-a-match.md)
+- [slow-command-dates-end-in-the-past](slow-command-dates-end-in-the-past.md)
+- [slow-disk-overlaps-leases](slow-disk-overlaps-leases.md)
+- [source-lost-at-full-time-darkens-next-match](source-lost-at-full-time-darkens-next-match.md)
+- [source-waits-for-voided-roll](source-waits-for-voided-roll.md)
+- [sources-duel-over-lost-pictures](sources-duel-over-lost-pictures.md)
+- [sources-that-never-met-both-air](sources-that-never-met-both-air.md)
+- [stalled-pair-loses-frames](stalled-pair-loses-frames.md)
+- [standby-lost-as-sites-join-stalls-again-and-again](standby-lost-as-sites-join-stalls-again-and-again.md)
+- [standby-of-last-release-is-not-elected](standby-of-last-release-is-not-elected.md)
+- [standby-replaced-overnight-two-leaders](standby-replaced-overnight-two-leaders.md)
+- [starved-edge-keeps-one-feed](starved-edge-keeps-one-feed.md)
+- [statement-blames-by-a-guess](statement-blames-by-a-guess.md)
+- [statement-drops-deleted-match](statement-drops-deleted-match.md)
+- [statement-has-match-that-was-not-bought](statement-has-match-that-was-not-bought.md)
+- [statement-is-final-by-another-feed](statement-is-final-by-another-feed.md)
+- [statement-leaves-out-total-outage](statement-leaves-out-total-outage.md)
+- [swapped-receiver-is-billed-as-played](swapped-receiver-is-billed-as-played.md)
+- [switch-keeps-third-match-dark](switch-keeps-third-match-dark.md)
+- [taken-tcp-port-downs-relay](taken-tcp-port-downs-relay.md)
+- [taker-gets-every-language](taker-gets-every-language.md)
+- [takers-channel-has-no-first-feed](takers-channel-has-no-first-feed.md)
+- [takers-fec-swells-the-hub](takers-fec-swells-the-hub.md)
+- [takers-page-ignores-srt-listen](takers-page-ignores-srt-listen.md)
+- [thin-rist-receivers-use-up-anothers-repairs](thin-rist-receivers-use-up-anothers-repairs.md)
+- [thin-taker-swamps-its-hub](thin-taker-swamps-its-hub.md)
+- [token-test-needs-time-to-pass](token-test-needs-time-to-pass.md)
+- [two-stalls-shed-most-feeds](two-stalls-shed-most-feeds.md)
+- [undoing-a-grant-takes-bought-matches](undoing-a-grant-takes-bought-matches.md)
+- [undoing-takes-forced-plan-for-plain](undoing-takes-forced-plan-for-plain.md)
+- [unlike-datagrams-merged](unlike-datagrams-merged.md)
+- [upgrade-with-long-log-drops-frames](upgrade-with-long-log-drops-frames.md)
+- [waiting-delay-darkens-every-site](waiting-delay-darkens-every-site.md)
+- [wrong-date-deletes-the-record](wrong-date-deletes-the-record.md)
