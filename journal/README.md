@@ -244,6 +244,7 @@ the [manual](../README.md#the-manual) describes today's. [bugs/](bugs/README.md)
 - [The checker, the tests and the limits after coasting ended, read by someone who changed none](changed-tests-after-coasting.md)
 - [Changed tests, paging and retention, tried by someone who changed none](changed-tests-of-fleet-and-clocks.md)
 - [The changed tests of 0.5.0, its switches, and rights over the plan](changed-tests-of-0.5.0.md)
+- [The changed tests of encoders, takeovers and seasons](changed-tests-of-encoders-and-seasons.md)
 - [Chained seals](chained-seals.md)
 - [Every case on e880e01e](cases-of-e880e01e.md)
 - [Legs, standbys and the lease, tried on real processes](sources-on-real-processes.md)

@@ -683,6 +683,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [cut-beside-a-loan](cut-beside-a-loan.md)
 - [deaf-hub-is-theirs](deaf-hub-is-theirs.md)
 - [edge-that-boots-later-steps-rtp-back](edge-that-boots-later-steps-rtp-back.md)
+- [emptied-file-passes-for-backup](emptied-file-passes-for-backup.md)
 - [empty-datagrams-starve-an-input](empty-datagrams-starve-an-input.md)
 - [encoder-pauses-double-sources-traffic](encoder-pauses-double-sources-traffic.md)
 - [enrolled-host-of-large-plan-stays-dark](enrolled-host-of-large-plan-stays-dark.md)
@@ -731,7 +732,9 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [removed-relay-keeps-its-seat](removed-relay-keeps-its-seat.md)
 - [renamed-match-forgets-its-end](renamed-match-forgets-its-end.md)
 - [renewed-right-sheds-feeds](renewed-right-sheds-feeds.md)
+- [replaced-source-airs-beside-cut-off-leader](replaced-source-airs-beside-cut-off-leader.md)
 - [replaced-source-voids-roll](replaced-source-voids-roll.md)
+- [restamped-input-airs-twice](restamped-input-airs-twice.md)
 - [restart-copies-record-again](restart-copies-record-again.md)
 - [restart-empties-simple-rist-receiver](restart-empties-simple-rist-receiver.md)
 - [restarted-cold-pair-turns-rtp-back](restarted-cold-pair-turns-rtp-back.md)
@@ -749,6 +752,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [rist-outage-is-billed-as-played](rist-outage-is-billed-as-played.md)
 - [rotated-key-frees-other-source](rotated-key-frees-other-source.md)
 - [second-encoder-costs-eleven-seconds](second-encoder-costs-eleven-seconds.md)
+- [shared-wrong-date-deletes-the-record](shared-wrong-date-deletes-the-record.md)
 - [silent-channel-is-reported-as-down](silent-channel-is-reported-as-down.md)
 - [slate-for-unknown-feed-says-done](slate-for-unknown-feed-says-done.md)
 - [slot-moves-with-a-match](slot-moves-with-a-match.md)

@@ -297,7 +297,10 @@ class FolderReader {
     const Certificate& signer = seal.signer;
     bool in_own_name = true;
     UtcTime reach{};
-    const Agreement agreement = read_lines(path, seal, may_lag(path), [&](NodeEntry named) {
+    // A file that another follows was whole before any backup of that other began.
+    const bool may_be_short =
+        may_lag(path) && (!copies_.contains(seal.later) || is_made_up_for(file));
+    const Agreement agreement = read_lines(path, seal, may_be_short, [&](NodeEntry named) {
       const bool first_hand = key_name(carrier_of(named.node)) == signer.name;
       in_own_name = in_own_name &&
                     (signer.role == Role::kSource || (first_hand && named.role == signer.role));

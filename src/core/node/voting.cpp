@@ -18,6 +18,14 @@ constexpr std::uint32_t kAbsurdVersion = 1U << 31U;
 
 LeaseRoll::Source entry_for(const Certificate& source) { return {source.name, source.issued}; }
 
+/// If all have left, none is there to vouch for a new source, which has only the plan's word.
+bool is_handed_over(const Lease& lease, const LeaseRoll& roll, const Voting::Fates& fates) {
+  return lease.is_stranger() &&
+         std::ranges::all_of(roll.sources, [&](const LeaseRoll::Source& source) {
+           return fates.is_revoked(source) || fates.has_left(source);
+         });
+}
+
 }  // namespace
 
 Voting::Voting(TreeContext& context, Routes& routes, const Puller& puller, HeldSeat& seat,
@@ -136,13 +144,12 @@ void Voting::heed(LocalTime now, const Fates& fates) {
     papers_ = {};
     return lease_.expect_roll(false);
   }
-  // One that has left may not know it, so it must first be unable to win most of the seats. A
-  // source that is new to the feed has only the plan's word to go by.
+  // One that has left may not know it, so it must first be unable to win most of the seats.
   const bool holds_it_off = (papers_.is_fenced || papers_.is_overridden) && lease_.horizon(now);
   const std::vector<NodeId> in_touch = lease_.sources_in_touch(now);
   const auto can_dismiss = [&](NodeId source) {
     return source != context_.self && std::ranges::count(in_touch, source) == 0 &&
-           (holds_it_off || lease_.is_stranger());
+           (holds_it_off || is_handed_over(lease_, papers_.roll->body, fates));
   };
   std::set<NodeId> gone;
   for (const auto* roll : {&papers_.previous, &papers_.roll}) {
