@@ -680,6 +680,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [backup-across-midnight-is-edited](backup-across-midnight-is-edited.md)
 - [backup-cuts-in-after-a-loan](backup-cuts-in-after-a-loan.md)
 - [by-name-time-has-wrong-ends](by-name-time-has-wrong-ends.md)
+- [compilers-disagree-on-parity](compilers-disagree-on-parity.md)
 - [cut-beside-a-loan](cut-beside-a-loan.md)
 - [deaf-hub-is-theirs](deaf-hub-is-theirs.md)
 - [edge-that-boots-later-steps-rtp-back](edge-that-boots-later-steps-rtp-back.md)
@@ -696,10 +697,12 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [former-source-as-standby-darkens-feed](former-source-as-standby-darkens-feed.md)
 - [former-standby-freezes-roll](former-standby-freezes-roll.md)
 - [freeze-after-thaw-costs-a-second](freeze-after-thaw-costs-a-second.md)
+- [frozen-edge-passed-the-browser](frozen-edge-passed-the-browser.md)
 - [full-disk-deletes-no-old-day](full-disk-deletes-no-old-day.md)
 - [grant-in-large-plan-stays-dark](grant-in-large-plan-stays-dark.md)
 - [grant-that-has-ended-says-done](grant-that-has-ended-says-done.md)
 - [held-up-frames-play-late](held-up-frames-play-late.md)
+- [helper-outlives-static-objects](helper-outlives-static-objects.md)
 - [hub-lacks-its-takers-right](hub-lacks-its-takers-right.md)
 - [keyless-callers-fill-the-tunnel](keyless-callers-fill-the-tunnel.md)
 - [large-hub-eats-its-memory](large-hub-eats-its-memory.md)

@@ -5,6 +5,7 @@
 #endif
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 
 #include "app/api/commands.h"
 #include "app/apply/commands.h"
@@ -16,8 +17,11 @@
 #include "app/record/report_command.h"
 #include "app/statement/commands.h"
 #include "app/status/status_command.h"
+#include "os/net/helper_threads.h"
 
-int main(int argc, char** argv) {
+namespace {
+
+int run(int argc, char** argv) {
 #ifdef LOCKSTEP_MIMALLOC
   // Freed memory is kept for reuse. Returning it to the kernel takes a lock that a preempted
   // background thread can hold for many milliseconds. Huge pages stay off (journal/feeds-floor.md).
@@ -46,4 +50,14 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "{}\n", error.what());
     return 1;
   }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const int code = run(argc, argv);
+  if (!lockstep::HelperThreads::is_any_work_left()) return code;
+  // That work may hang, and may use the static objects that returning would destroy.
+  std::fflush(nullptr);
+  _exit(code);
 }

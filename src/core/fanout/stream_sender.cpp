@@ -1,5 +1,6 @@
 #include "core/fanout/stream_sender.h"
 
+#include <cmath>
 #include <ranges>
 
 #include "core/base/ensure.h"
@@ -334,9 +335,10 @@ void StreamSender::plan_guard(const Stream& stream, const Service& service, cons
   }
 
   const bool is_last = first.stage == Stage::kGuarded;
+  // Savings that were refilled count only once send_picked() has capped them.
+  const size_t earned = std::isinf(rows_earned_) ? 0 : static_cast<size_t>(rows_earned_);
   const size_t rows =
-      std::min(rows_for(members.size(), is_last, is_backlogged(stream, service), service),
-               static_cast<size_t>(rows_earned_));
+      std::min(rows_for(members.size(), is_last, is_backlogged(stream, service), service), earned);
   rows_earned_ -= static_cast<double>(rows);
   for (const Seq seq : members) sent_[seq].stage = first.stage;
   if (rows == 0) return;

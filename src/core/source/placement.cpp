@@ -321,10 +321,11 @@ bool Placement::is_lag_known() const {
                                       std::mem_fn(&Ledger::Entry::is_seam)));
 }
 
-bool Placement::may_be_restamped() const {
+bool Placement::may_be_restamped(Duration patience) const {
   const Ledger::Entries& own = input_.entries();
-  // Any longer stretch of what has aired holds a sample, or the feed's newest picture.
-  if (own.empty() || own.back().time <= own.front().time + kSampleEvery) return true;
+  // Any second of what has aired holds a sample, or the feed's newest picture.
+  if (own.empty() || own.back().time < own.front().time + std::min(kSampleEvery, patience))
+    return true;
   std::vector<std::uint32_t> aired(samples_.size());
   std::ranges::transform(samples_, aired.begin(), content_of);
   if (const PictureId& newest = feed_.entries().back().id; newest.stamp)

@@ -73,9 +73,9 @@ class Placement {
   /// Whether an equal picture shows our input's lag. One that seems to be ahead, and has begun
   /// afresh since, may be a loop that lags, and was paired in the round before.
   [[nodiscard]] bool is_lag_known() const;
-  /// Whether our input has had the feed's pictures under any stamps, or is too new to tell.
-  /// The feed's ledger must not be empty.
-  [[nodiscard]] bool may_be_restamped() const;
+  /// Whether our input has had the feed's pictures under any stamps, or is too new to tell and
+  /// newer than `patience`. The feed's ledger must not be empty.
+  [[nodiscard]] bool may_be_restamped(Duration patience) const;
   /// Whether our input goes straight on from the feed's newest picture.
   [[nodiscard]] bool has_next_picture() const;
   /// Whether the last thing shown was that it is another encoder's. It lasts while this source

@@ -690,7 +690,8 @@ LocalTime Source::end_of_repeats(LocalTime now, LocalTime horizon) const {
   });
   // Nor how much slower another muxer of the same pictures is, unless the operator has.
   const bool may_be_slower =
-      placement_.match().pair || (!settings_.is_delay_stated && placement_.may_be_restamped());
+      placement_.match().pair ||
+      (!settings_.is_delay_stated && placement_.may_be_restamped(publisher_.latency() / 2));
   if (!has_far_leg && !may_be_slower && !may_hide_lag(feed, placement_.input(), placement_.match()))
     return horizon;
   return std::max(horizon, feed.entries().back().time) + Ledger::kMostLag;

@@ -13,6 +13,8 @@ constexpr size_t kFirstThreads = 2;
 /// More than a node has names to look up and files to read.
 constexpr size_t kMostThreads = 128;
 
+std::atomic<size_t> unfinished = 0;
+
 }  // namespace
 
 class HelperThreads::State : public std::enable_shared_from_this<State> {
@@ -25,6 +27,7 @@ class HelperThreads::State : public std::enable_shared_from_this<State> {
   void post(std::function<void()> work) {
     std::unique_lock lock(mutex_);
     waiting_.push_back(std::move(work));
+    ++unfinished;
     const bool lacks_a_thread = waiting_.size() + busy_ > threads_;
     lock.unlock();
     changed_.notify_one();
@@ -47,6 +50,7 @@ class HelperThreads::State : public std::enable_shared_from_this<State> {
     while (const std::function<void()> work = take()) {
       work();
       --busy_;
+      --unfinished;
     }
   }
 
@@ -75,6 +79,8 @@ HelperThreads::HelperThreads() : state_(std::make_shared<State>()) {
 }
 
 HelperThreads::~HelperThreads() { state_->close(); }
+
+bool HelperThreads::is_any_work_left() { return unfinished > 0; }
 
 void HelperThreads::post(std::function<void()> work) { state_->post(std::move(work)); }
 

@@ -29,6 +29,9 @@ class HelperThreads {
     return result;
   }
 
+  /// In the whole process, also for owners that are gone.
+  [[nodiscard]] static bool is_any_work_left();
+
  private:
   void post(std::function<void()> work);
 
