@@ -120,12 +120,7 @@ void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Pe
       if (const auto read = decode_body<Introduction>(body)) handle_introduction(now, from, *read);
       return;
     case HostMessage::kAskTag:
-      for (const auto tag = decode_body<FeedTag>(body); const auto& [name, feed] : feeds_) {
-        // A peer that was never sent the tag could only be finding out which feeds this host has.
-        if (feed->view.tag() == tag && (role() != Role::kEdge || feed->view.has_sent_to(from.id)) &&
-            may_answer(now, from))
-          feed->view.introduce(now, from.id);
-      }
+      if (const auto read = decode_body<FeedTag>(body)) handle_ask_tag(now, from, *read);
       return;
     case HostMessage::kHello:
       if (const auto read = decode_body<Hello>(body)) handle_hello(now, from, *read);
@@ -158,6 +153,15 @@ void Host::State::handle_host_message(LocalTime now, LocalTime arrived, const Pe
       return;
     case HostMessage::kBundle:
       return;
+  }
+}
+
+void Host::State::handle_ask_tag(LocalTime now, const Peer& from, FeedTag tag) {
+  for (const auto& [name, feed] : feeds_) {
+    // A peer that was never sent the tag could only be finding out which feeds this host has.
+    if (feed->view.tag() == tag && (role() != Role::kEdge || feed->view.has_sent_to(from.id)) &&
+        may_answer(now, from))
+      feed->view.introduce(now, from.id);
   }
 }
 

@@ -58,6 +58,7 @@ class Host::State final : LinkListener, EventSink {
   void handle_feed_message(LocalTime now, LocalTime arrived, const Peer& from, Path path,
                            ByteView message);
   void handle_host_message(LocalTime now, LocalTime arrived, const Peer& from, ByteView message);
+  void handle_ask_tag(LocalTime now, const Peer& from, FeedTag tag);
   void handle_introduction(LocalTime now, const Peer& from, const Introduction& introduction);
   void handle_hello(LocalTime now, const Peer& from, const Hello& hello);
   void handle_parcel(LocalTime now, const Peer& from, Parcel parcel);
