@@ -747,6 +747,7 @@ The grouping is model-labelled from each entry's first account of its cause, whi
 - [returning-site-brings-back-old-roll](returning-site-brings-back-old-roll.md)
 - [returning-source-bills-played-frames](returning-source-bills-played-frames.md)
 - [revocation-by-root-stops-later-ones](revocation-by-root-stops-later-ones.md)
+- [revocation-outruns-its-entry](revocation-outruns-its-entry.md)
 - [revoked-holders-know-new-passphrases](revoked-holders-know-new-passphrases.md)
 - [right-just-after-match-bills-site-as-down](right-just-after-match-bills-site-as-down.md)
 - [right-that-returns-still-hangs-up](right-that-returns-still-hangs-up.md)

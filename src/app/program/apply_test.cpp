@@ -516,7 +516,16 @@ TEST_F(ApplyTest, RevokesAnOperatorOnlyOnceThePlanIsInTheLog) {
   const size_t before = log("north").size();
   command("apply cup.toml");
   EXPECT_TRUE(comes_to_log("north", "keys of @alice"));
-  EXPECT_LT(log("north").find("are in force", before), log("north").find("keys of @alice"));
+  ASSERT_TRUE(
+      eventually([&] { return log("north").find("are in force", before) != std::string::npos; }));
+  const size_t at = log("north").rfind(R"("entry": )", log("north").find("are in force", before));
+  const std::string entry = log("north").substr(at, log("north").find(',', at) + 1 - at);
+  ASSERT_TRUE(comes_to_log("main", entry) && comes_to_log("main", "keys of @alice"));
+  // The server that has the entry first tells the other of the revocation, which can outrun it.
+  const auto has_entry_first = [&](const std::string& host) {
+    return log(host).find(entry) < log(host).find("keys of @alice");
+  };
+  EXPECT_TRUE(has_entry_first("north") || has_entry_first("main"));
 }
 
 TEST_F(ApplyTest, HearsAHostThatHasSharedItsKey) {
